@@ -10,8 +10,8 @@ use septet_ledger::{
 };
 use septet_mailbox_host::HostConfig;
 use septet_oblivious::{KeyFile, get_time_ms};
-use septet_process::{BankConnection, ProcessState, probe_endpoint, spawn_child};
-use septet_relay::{ClientLimits, RelayConfig};
+use septet_process::{BankConnection, ProcessState, pause_children, probe_endpoint, resume_children, spawn_child};
+use septet_relay::RelayConfig;
 use serde::Serialize;
 use std::{
     fs,
@@ -63,6 +63,40 @@ impl Service {
         Ok(ServiceStatus { name: self.name.clone(), state, problems })
     }
 
+    /// Returns whether the service is a relay, and not a mailbox host.
+    pub fn is_relay(&self) -> bool {
+        self.role == "relay"
+    }
+
+    /// Lists the relays and then the hosts of a new network in `path`, on loopback ports from `base_port`.
+    pub fn list_defaults(path: &Path, base_port: u16) -> Result<Vec<Self>> {
+        let mut addresses = (base_port..=u16::MAX).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+        let mut take_address = || addresses.next().context("the services need ports above 65535");
+        let create_service = |(role, name): (_, &str)| {
+            let (address, metrics_address) = (take_address()?, take_address()?);
+            Ok(Self { role, name: name.into(), address, metrics_address, path: path.join(name) })
+        };
+        let names = RELAY_NAMES.map(|name| ("relay", name)).into_iter().chain(HOST_NAMES.map(|name| ("mailbox", name)));
+        names.map(create_service).collect()
+    }
+
+    /// Writes the settings and keys of a service that clients reach at `public_address`, with TLS unless that is loopback.
+    ///
+    /// A host's gateway keys start on the day of `time_ms`. [`Devnet::create`] keeps a service that exists.
+    pub fn create_directory(&self, public_address: SocketAddr, time_ms: u64, rng: &mut impl CryptoRng) -> Result<()> {
+        let Self { name, address: listen, metrics_address: metrics_listen, path, .. } = self.clone();
+        let url = format!("{}://{public_address}", if public_address.ip().is_loopback() { "http" } else { "https" });
+        if self.is_relay() {
+            return RelayConfig::new(name, listen, metrics_listen, NETWORK_FILE.into())
+                .create_relay(&path, &url, rng)
+                .map(drop);
+        }
+        let mut config = HostConfig::new(name, listen, metrics_listen, NETWORK_FILE.into());
+        // A test network stores little, and must start on a small disk.
+        config.limits.min_free_bytes = 0;
+        config.create_host(&path, &url, time_ms, rng).map(drop)
+    }
+
     fn get_log_path(&self) -> PathBuf {
         self.path.join(format!("{}.log", self.role))
     }
@@ -84,26 +118,11 @@ pub(crate) fn create_services(
         files::write_json(&bank_path.join(DirectoryEntry::FILE_NAME), &entry)?;
         entries.push(entry);
     }
-    let mut addresses = (base_port..=u16::MAX).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-    let mut take_address = || addresses.next().context("the services need ports above 65535");
-    for name in RELAY_NAMES {
-        let (relay_path, listen, metrics_listen) = (path.join(name), take_address()?, take_address()?);
-        if !RelayConfig::exists(&relay_path) {
-            let (name, network_file, client_limits) = (name.into(), NETWORK_FILE.into(), ClientLimits::default());
-            let config = RelayConfig { name, listen, metrics_listen, network_file, tls: None, client_limits };
-            config.create_relay(&relay_path, &format!("http://{listen}"), rng)?;
+    for service in Service::list_defaults(path, base_port)? {
+        if !RelayConfig::exists(&service.path) && !HostConfig::exists(&service.path) {
+            service.create_directory(service.address, time_ms, rng)?;
         }
-        entries.push(files::read_json(&relay_path.join(DirectoryEntry::FILE_NAME))?);
-    }
-    for name in HOST_NAMES {
-        let (host_path, listen, metrics_listen) = (path.join(name), take_address()?, take_address()?);
-        if !HostConfig::exists(&host_path) {
-            let mut config = HostConfig::new(name.into(), listen, metrics_listen, NETWORK_FILE.into());
-            // A test network stores little, and must start on a small disk.
-            config.limits.min_free_bytes = 0;
-            config.create_host(&host_path, &format!("http://{listen}"), time_ms, rng)?;
-        }
-        entries.push(files::read_json(&host_path.join(DirectoryEntry::FILE_NAME))?);
+        entries.push(files::read_json(&service.path.join(DirectoryEntry::FILE_NAME))?);
     }
     Ok(ServiceDirectory::from_entries(version, entries)?)
 }
@@ -176,12 +195,34 @@ impl ServiceCluster {
     /// Starts `services` with the `septet` binary at `executable`. Each logs to a file in its directory.
     pub fn start(services: &[Service], executable: &Path) -> Result<Self> {
         let mut cluster = Self(Vec::new());
-        for service in services {
-            let mut command = Command::new(executable);
-            command.args([service.role, "run", "--directory"]).arg(&service.path);
-            cluster.0.push((service.clone(), spawn_child(command, Some(&service.get_log_path()))?));
-        }
+        cluster.start_services(services, executable)?;
         Ok(cluster)
+    }
+
+    /// Starts those of `services` that this cluster does not run.
+    pub fn start_services(&mut self, services: &[Service], executable: &Path) -> Result<()> {
+        for service in services {
+            if self.0.iter().all(|(other, _)| other.name != service.name) {
+                let mut command = Command::new(executable);
+                command.args([service.role, "run", "--directory"]).arg(&service.path);
+                self.0.push((service.clone(), spawn_child(command, Some(&service.get_log_path()))?));
+            }
+        }
+        Ok(())
+    }
+
+    /// Sends SIGSTOP to the selected services, and waits until they have stopped.
+    pub fn pause_services(&self, is_selected: impl Fn(&Service) -> bool) {
+        pause_children(&self.list_children(is_selected));
+    }
+
+    /// Sends SIGCONT to the selected services.
+    pub fn resume_services(&self, is_selected: impl Fn(&Service) -> bool) {
+        resume_children(&self.list_children(is_selected));
+    }
+
+    fn list_children(&self, is_selected: impl Fn(&Service) -> bool) -> Vec<&Child> {
+        self.0.iter().filter(|(service, _)| is_selected(service)).map(|(_, child)| child).collect()
     }
 
     /// Fails, with the last line of its log, if a process has exited by itself.

@@ -91,6 +91,27 @@ pub fn spawn_child(mut command: Command, log_path: Option<&Path>) -> Result<Chil
     command.spawn().with_context(|| format!("cannot run {}", command.get_program().display()))
 }
 
+fn signal_children(children: &[&Child], signal: Signal) {
+    for child in children {
+        kill_process(Pid::from_child(child), signal).expect("a child's pid is valid until it is reaped");
+    }
+}
+
+/// Sends SIGSTOP to `children`, and waits until all their threads have stopped.
+pub fn pause_children(children: &[&Child]) {
+    signal_children(children, Signal::STOP);
+    let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
+    for child in children {
+        retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(child)), options))
+            .expect("the process is a child that has not been reaped");
+    }
+}
+
+/// Sends SIGCONT to `children`.
+pub fn resume_children(children: &[&Child]) {
+    signal_children(children, Signal::CONT);
+}
+
 /// Child processes of one or more banks. They are killed on drop, and exit by themselves if this process dies.
 pub struct Cluster {
     banks: Vec<BankDirectory>,
@@ -166,9 +187,11 @@ impl Cluster {
     }
 
     fn send_signal(&self, signal: Signal, is_selected: impl Fn(ProcessId) -> bool) {
-        for (_, child) in self.children.iter().filter(|(process, _)| is_selected(**process)) {
-            kill_process(Pid::from_child(child), signal).expect("a child's pid is valid until it is reaped");
-        }
+        signal_children(&self.list_children(is_selected), signal);
+    }
+
+    fn list_children(&self, is_selected: impl Fn(ProcessId) -> bool) -> Vec<&Child> {
+        self.children.iter().filter(|(process, _)| is_selected(**process)).map(|(_, child)| child).collect()
     }
 
     /// Sends SIGKILL to all selected processes at once, and waits for them to exit.
@@ -186,17 +209,12 @@ impl Cluster {
 
     /// Sends SIGSTOP to every process of `bank`, and waits until all their threads have stopped.
     pub fn pause_bank(&self, bank: BankId) {
-        self.send_signal(Signal::STOP, |process| process.bank == bank);
-        let options = WaitIdOptions::STOPPED | WaitIdOptions::EXITED | WaitIdOptions::NOWAIT;
-        for (_, child) in self.children.iter().filter(|(process, _)| process.bank == bank) {
-            retry_on_intr(|| waitid(WaitId::Pid(Pid::from_child(child)), options))
-                .expect("the process is a child that has not been reaped");
-        }
+        pause_children(&self.list_children(|process| process.bank == bank));
     }
 
     /// Sends SIGCONT to every process of `bank`.
     pub fn resume_bank(&self, bank: BankId) {
-        self.send_signal(Signal::CONT, |process| process.bank == bank);
+        resume_children(&self.list_children(|process| process.bank == bank));
     }
 
     /// Deletes the ledger data of a killed bank. Its keys, settings and console records remain.

@@ -16,7 +16,7 @@ mod startup;
 mod telemetry;
 
 pub use ceremony::{Participant, list_due_ceremonies};
-pub use cluster::{Cluster, ProcessId, Program, spawn_child};
+pub use cluster::{Cluster, ProcessId, Program, pause_children, resume_children, spawn_child};
 pub use committees::load_current_configuration;
 pub use configuration::{ConfigurationError, check_configuration, classify_configuration_error, load_configuration};
 pub use connection::{BankConnection, connect_validators, run_with_current_keys};

@@ -2,7 +2,7 @@
 
 use std::{
     net::SocketAddr,
-    num::NonZeroU32,
+    num::{NonZeroU32, NonZeroUsize},
     path::{Path, PathBuf},
 };
 
@@ -51,6 +51,8 @@ pub struct RelayConfig {
     pub network_file: PathBuf,
     /// The certificate for wallets. Only a loopback socket may have none.
     pub tls: Option<TlsConfig>,
+    /// The number of threads. The default is one for each core, and fewer use less CPU time on a shared machine.
+    pub thread_count: Option<NonZeroUsize>,
     /// The limits of each client.
     #[serde(default)]
     pub client_limits: ClientLimits,
@@ -59,6 +61,12 @@ pub struct RelayConfig {
 impl RelayConfig {
     /// The name of the file in the relay's directory.
     pub const FILE_NAME: &str = "relay.toml";
+
+    /// Returns the settings of a relay with the default limits.
+    pub fn new(name: String, listen: SocketAddr, metrics_listen: SocketAddr, network_file: PathBuf) -> Self {
+        let client_limits = ClientLimits::default();
+        Self { name, listen, metrics_listen, network_file, tls: None, thread_count: None, client_limits }
+    }
 
     /// Returns whether `directory` holds a relay.
     pub fn exists(directory: &Path) -> bool {

@@ -6,7 +6,7 @@ use anyhow::Result;
 use clap::{Args, Subcommand};
 use septet_config::files;
 use septet_ledger::{DirectoryEntry, NetworkFile};
-use septet_relay::{ClientLimits, RelayConfig};
+use septet_relay::RelayConfig;
 use serde_json::json;
 use std::{net::SocketAddr, path::PathBuf};
 
@@ -58,8 +58,7 @@ impl InitOptions {
     fn create_relay(self, output: Output) -> Result<()> {
         let Self { relay: RelayDirectoryOption { directory }, name, url, listen, metrics_listen, network } = self;
         let network: Option<NetworkFile> = network.map(|path| files::read_json(&path)).transpose()?;
-        let (network_file, client_limits) = (NETWORK_FILE.into(), ClientLimits::default());
-        let config = RelayConfig { name, listen, metrics_listen, network_file, tls: None, client_limits };
+        let config = RelayConfig::new(name, listen, metrics_listen, NETWORK_FILE.into());
         let entry = DirectoryEntry::Relay(config.create_relay(&directory, &url, &mut rand::rng())?);
         network.iter().try_for_each(|network| files::write_json(&directory.join(NETWORK_FILE), network))?;
         let entry_file = directory.join(DirectoryEntry::FILE_NAME);

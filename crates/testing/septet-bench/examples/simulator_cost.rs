@@ -2,9 +2,11 @@
 
 use septet_bench::{
     base_state::get_account,
-    simulator::{PaymentDrafter, Roots},
+    simulator::{PaymentDrafter, ProvingCircuit, Roots},
 };
-use septet_crypto::{Amount, Digest, EscrowPlaintext, FreezeRoot, LedgerId, NoteRoot, get_escrow_generator};
+use septet_crypto::{
+    Amount, Digest, EscrowPlaintext, FreezeRoot, LedgerId, Month, MonthKey, NoteRoot, get_escrow_generator,
+};
 use septet_ledger::Anchor;
 use std::{hint::black_box, time::Instant};
 
@@ -30,13 +32,14 @@ fn main() -> anyhow::Result<()> {
     });
 
     let drafts = drafter.draft_payments(&plaintexts, &mut rand::rng());
+    let circuit = ProvingCircuit { version: 2, month: Some((Month(0), MonthKey::new(drafter.escrow_key))) };
     for batch_size in [1, 8, 32] {
         print_minimum_time(&format!("complete, in batches of {batch_size}"), || {
             // A new body hash selects other table entries, as it does in a run.
             let anchor = Anchor { time_ms: rand::random(), root: NoteRoot(1.into()), note_count: 1 };
             let roots = Roots { anchor, freeze_root: FreezeRoot(2.into()) };
             for batch in drafts.chunks(batch_size) {
-                black_box(drafter.complete_drafts(batch.iter().map(|draft| (draft, roots))));
+                black_box(drafter.complete_operations(&circuit, batch.iter().map(|draft| (draft, roots))));
             }
         });
     }

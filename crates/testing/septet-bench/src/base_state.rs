@@ -1,4 +1,4 @@
-//! The accounts, notes and spent nullifiers that exist at height 0.
+//! The accounts, their states and the spent nullifiers that exist at height 0.
 //!
 //! Their values depend on their indexes and not on the seed, so that workloads of one size share one cached base.
 
@@ -6,7 +6,10 @@ use crate::{progress::start_progress, random::truncate_to_field, workload::Workl
 use anyhow::Result;
 use rand::{Rng, SeedableRng, rngs::Xoshiro256PlusPlus};
 use septet_config::files;
-use septet_crypto::{AccountId, Amount, BankId, Digest, FieldElement, Note, NoteCommitment, Nullifier, SpendingKey};
+use septet_crypto::{
+    AccountId, AccountState, Amount, BankId, Digest, FieldElement, NoteCommitment, Nullifier, SpendingKey, Subaccount,
+    TracingSecret,
+};
 use septet_store::BaseSource;
 use std::{
     fs,
@@ -14,13 +17,13 @@ use std::{
     sync::LazyLock,
 };
 
-/// The notes below this position have openings, so that real proofs can spend them.
-pub const SPENDABLE_NOTE_COUNT: u64 = 1 << 20;
-/// The bank that registered the owners of the spendable notes.
+/// The leaves below this position are states with known secrets, so that real proofs can consume them.
+pub const SPENDABLE_STATE_COUNT: u64 = 1 << 20;
+/// The bank that registered the owners of the spendable states.
 pub const HOME_BANK: BankId = BankId::ALL[0];
-/// The wallets below this index have spending keys, and own the spendable notes.
+/// The wallets below this index have spending keys, and own the spendable states.
 const KEYED_WALLET_COUNT: u64 = 256;
-const NOTE_AMOUNT: Amount = Amount(1 << 40);
+const STATE_BALANCE: Amount = Amount(1 << 40);
 
 static KEYED_ACCOUNTS: LazyLock<Vec<AccountId>> = LazyLock::new(|| {
     let derive_account = |index| AccountId::derive(&get_spending_key(index).derive_account_key(), HOME_BANK);
@@ -33,6 +36,7 @@ enum Purpose {
     SpendingKey,
     Note,
     Nullifier,
+    TracingSecret,
 }
 
 /// Takes a few nanoseconds, because a base has over a billion values.
@@ -55,15 +59,25 @@ pub fn get_nullifier(index: u64) -> Nullifier {
     Nullifier(generate_element(Purpose::Nullifier, index))
 }
 
-/// Returns the key that owns the spendable note at `position`.
+/// Returns the key that owns the spendable state at `position`.
 pub fn get_spending_key(position: u64) -> SpendingKey {
     SpendingKey::new(generate_element(Purpose::SpendingKey, position % KEYED_WALLET_COUNT))
 }
 
-/// Returns the spendable note at `position`.
-pub fn get_spendable_note(position: u64) -> Note {
-    let owner = KEYED_ACCOUNTS[(position % KEYED_WALLET_COUNT) as usize];
-    Note { owner, amount: NOTE_AMOUNT, is_registered: true, blinding: generate_element(Purpose::Note, position) }
+/// Returns the spendable state at `position` and its tracing secret.
+///
+/// One account owns many states. Distinct counters give them distinct nullifiers, and distinct secrets distinct tags.
+pub fn get_spendable_state(position: u64) -> (AccountState, TracingSecret) {
+    let account = KEYED_ACCOUNTS[(position % KEYED_WALLET_COUNT) as usize];
+    let state = AccountState {
+        balance: STATE_BALANCE,
+        counter: 1 + position / KEYED_WALLET_COUNT,
+        blinding: generate_element(Purpose::Note, position),
+        ..AccountState::create_initial(account, Subaccount::MAIN)
+    };
+    let mut bytes = [0; 64];
+    bytes[..32].copy_from_slice(generate_element(Purpose::TracingSecret, position).as_bytes());
+    (state, TracingSecret::from_uniform_bytes(&bytes))
 }
 
 struct BaseSize {
@@ -86,7 +100,10 @@ impl BaseSource for BaseSize {
 
     fn get_note(&self, position: u64) -> NoteCommitment {
         match position {
-            0..SPENDABLE_NOTE_COUNT => get_spendable_note(position).commit(),
+            0..SPENDABLE_STATE_COUNT => {
+                let (state, tracing_secret) = get_spendable_state(position);
+                state.commit(&tracing_secret)
+            }
             _ => NoteCommitment(generate_element(Purpose::Note, position)),
         }
     }

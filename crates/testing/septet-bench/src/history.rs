@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use septet_api::ClientError;
 use septet_crypto::{AccountId, BankId, Digest, EscrowPlaintext, Nullifier, OrderId};
-use septet_ledger::{Checkpoint, OrderKind, PaymentBody, PaymentReference, Sequence};
+use septet_ledger::{Checkpoint, OrderKind, PaymentReference, ProvenBody, Sequence};
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
@@ -160,7 +160,7 @@ pub struct QuorumChange {
 pub enum PaymentKind {
     /// It must commit, unless a conflicting payment does.
     Valid,
-    /// It spends a nullifier of the preceding record, and commits only if that one does not.
+    /// It has a nullifier or the id of the preceding record, and commits only if that one does not.
     Conflicting,
     /// Its sender saw itself frozen under a certified root.
     Frozen,
@@ -188,7 +188,10 @@ pub struct PaymentRecord {
     /// The scheduled arrival, from which latency is measured.
     pub arrival_us: u64,
     pub plaintext: EscrowPlaintext,
+    /// The result of [`get_input_nullifiers`].
     pub nullifiers: [Nullifier; 2],
+    /// Present once the payment has been proved as an account operation.
+    pub id_nullifier: Option<Nullifier>,
     /// The time of the anchor of the first proof.
     pub anchor_time_ms: u64,
     pub submissions: Vec<Submission>,
@@ -196,9 +199,19 @@ pub struct PaymentRecord {
 
 impl PaymentRecord {
     /// Returns the record of a payment that has not arrived yet.
-    pub fn new(kind: PaymentKind, source: ProofSource, plaintext: EscrowPlaintext, body: &PaymentBody) -> Self {
-        let PaymentBody { nullifiers, anchor_time_ms, .. } = *body;
-        Self { kind, source, arrival_us: 0, plaintext, nullifiers, anchor_time_ms, submissions: Vec::new() }
+    pub fn new(kind: PaymentKind, source: ProofSource, plaintext: EscrowPlaintext, body: ProvenBody) -> Self {
+        let (nullifiers, id_nullifier) = (get_input_nullifiers(body), get_id_nullifier(body));
+        let anchor_time_ms = body.get_context().anchor_time_ms;
+        Self {
+            kind,
+            source,
+            arrival_us: 0,
+            plaintext,
+            nullifiers,
+            id_nullifier,
+            anchor_time_ms,
+            submissions: Vec::new(),
+        }
     }
 
     /// Returns the submission that brought the first verified certificate, with the certified sequence number.
@@ -219,6 +232,20 @@ impl PaymentRecord {
     pub fn get_first_sent_us(&self) -> Option<u64> {
         self.submissions.iter().map(|submission| submission.sent_us).min()
     }
+}
+
+/// Returns the nullifiers of the state and of the first note, or those of both inputs of the first circuit.
+pub fn get_input_nullifiers(body: ProvenBody) -> [Nullifier; 2] {
+    match body {
+        ProvenBody::Payment(body) => body.nullifiers,
+        ProvenBody::Account(body) => [body.transition.state_nullifier, body.transition.note_nullifiers[0]],
+        ProvenBody::Sweep(body) => [body.transition.state_nullifier, body.transition.note_nullifiers[0]],
+    }
+}
+
+/// Returns the id nullifier of an account operation.
+pub fn get_id_nullifier(body: ProvenBody) -> Option<Nullifier> {
+    if let ProvenBody::Account(body) = body { Some(body.id_nullifier) } else { None }
 }
 
 /// One request to one bank.

@@ -12,7 +12,7 @@ use futures::{StreamExt as _, future::join_all, stream};
 use septet_crypto::BankId;
 use septet_devnet::Devnet;
 use septet_ledger::{
-    Payment, Role, Sequence,
+    ProvenOperation, Role, Sequence,
     view::{HashEntries, ListEntries, RESULT_SIZE_TARGET, TypedQuery},
 };
 use septet_link::TokioContext;
@@ -28,7 +28,7 @@ use std::{
 use tokio::time::{Instant, sleep};
 
 /// A page of payments fits in one result.
-const PAGE_SIZE: u64 = (RESULT_SIZE_TARGET / Payment::WIRE_SIZE) as u64;
+const PAGE_SIZE: u64 = (RESULT_SIZE_TARGET / ProvenOperation::MAX_WIRE_SIZE) as u64;
 const CONCURRENT_PAGE_COUNT: usize = 14;
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);

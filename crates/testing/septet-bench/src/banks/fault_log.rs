@@ -3,7 +3,7 @@
 use super::fault_state::FaultState;
 use crate::{
     history::{History, QuorumChange},
-    workload::{Action, Workload},
+    workload::{Action, Processes, Workload},
 };
 use anyhow::{Context, Result, ensure};
 use septet_crypto::BankId;
@@ -67,7 +67,8 @@ impl FaultLog {
             let (start_us, end_us) = (convert_time(period.start_unix_s), convert_time(period.end_unix_s));
             let mut state = FaultState::default();
             state.byzantine = &workload.list_byzantine_banks() | &period.degraded_banks;
-            state.apply_action(&Action::Kill { banks: period.stopped_banks.clone() });
+            state
+                .apply_action(&Action::Kill(Processes { banks: period.stopped_banks.clone(), ..Processes::default() }));
             state.apply_action(&Action::Partition { groups: period.groups.clone() });
             history.quorum_changes.push(QuorumChange { time_us: start_us, has_quorum: state.has_quorum() });
             history.quorum_changes.push(QuorumChange { time_us: end_us, has_quorum: None });

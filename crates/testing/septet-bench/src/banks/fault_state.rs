@@ -1,6 +1,6 @@
 //! The injected faults that are in effect, and whether they leave a quorum.
 
-use crate::workload::Action;
+use crate::workload::{Action, Processes};
 use septet_crypto::{BankId, QUORUM};
 use std::collections::BTreeSet;
 
@@ -11,6 +11,10 @@ pub struct FaultState {
     /// The end of a recovery is not observed, so a wiped bank counts as a fault for the rest of the run.
     wiped: BTreeSet<BankId>,
     groups: Vec<Vec<BankId>>,
+    killed_relays: BTreeSet<u8>,
+    paused_relays: BTreeSet<u8>,
+    /// Whether wallets reach the banks only through relays.
+    pub needs_relay: bool,
     /// The banks with a Byzantine validator or worker.
     pub byzantine: BTreeSet<BankId>,
     /// The banks that corrupt decryption shares.
@@ -20,13 +24,24 @@ pub struct FaultState {
 impl FaultState {
     pub fn apply_action(&mut self, action: &Action) {
         match action {
-            Action::Kill { banks } => {
+            Action::Kill(Processes { banks, relays, .. }) => {
                 self.killed.extend(banks);
                 self.paused.retain(|bank| !banks.contains(bank));
+                self.killed_relays.extend(relays);
+                self.paused_relays.retain(|relay| !relays.contains(relay));
             }
-            Action::Restart { banks } => self.killed.retain(|bank| !banks.contains(bank)),
-            Action::Pause { banks } => self.paused.extend(banks.iter().filter(|bank| !self.killed.contains(bank))),
-            Action::Resume { banks } => self.paused.retain(|bank| !banks.contains(bank)),
+            Action::Restart(Processes { banks, relays, .. }) => {
+                self.killed.retain(|bank| !banks.contains(bank));
+                self.killed_relays.retain(|relay| !relays.contains(relay));
+            }
+            Action::Pause(Processes { banks, relays, .. }) => {
+                self.paused.extend(banks.iter().filter(|bank| !self.killed.contains(bank)));
+                self.paused_relays.extend(relays.iter().filter(|relay| !self.killed_relays.contains(relay)));
+            }
+            Action::Resume(Processes { banks, relays, .. }) => {
+                self.paused.retain(|bank| !banks.contains(bank));
+                self.paused_relays.retain(|relay| !relays.contains(relay));
+            }
             Action::Wipe { banks } => self.wiped.extend(banks),
             Action::Partition { groups } => self.groups.clone_from(groups),
             Action::Heal {} => self.groups.clear(),
@@ -49,7 +64,9 @@ impl FaultState {
         // A running bank in no group could relay between all groups.
         let has_relay = running.clone().any(|bank| is_ungrouped(&bank));
         let connected_count = if has_relay { running.count() } else { count_largest_clique(running.collect()) };
-        let has_honest_quorum = count_largest_clique(honest.collect()) >= QUORUM;
+        let stopped_relay_count = self.killed_relays.len() + self.paused_relays.len();
+        let is_reachable = !self.needs_relay || stopped_relay_count < Processes::SERVICE_NUMBERS.len();
+        let has_honest_quorum = is_reachable && count_largest_clique(honest.collect()) >= QUORUM;
         (has_honest_quorum || connected_count < QUORUM).then_some(has_honest_quorum)
     }
 }
@@ -60,13 +77,16 @@ mod tests {
 
     #[test]
     fn derives_the_quorum_from_the_faults() {
-        let mut state = FaultState::default();
+        let mut state = FaultState { needs_relay: true, ..FaultState::default() };
         for (action, expected) in [
             ("action = 'partition'\ngroups = [[1, 2], [3, 4, 5, 6, 7]]", Some(true)),
             ("action = 'pause'\nbanks = [3]", Some(false)),
             ("action = 'heal'", Some(true)),
             ("action = 'kill'\nbanks = [1, 2, 3]", Some(false)),
             ("action = 'restart'\nbanks = [3]", Some(true)),
+            ("action = 'kill'\nrelays = [1]\nhosts = [1, 2]", Some(true)),
+            ("action = 'pause'\nrelays = [1, 2]", None),
+            ("action = 'restart'\nrelays = [1]", Some(true)),
             ("action = 'partition'\ngroups = [[3], [4]]", None),
         ] {
             state.apply_action(&toml::from_str(action).unwrap());

@@ -1,22 +1,27 @@
 //! Seven banks as child processes.
 
 use super::{
-    create_network, fault_state::FaultState, impairment::impair_program, network_emulator::NetworkEmulator,
-    s3_archive::configure_s3_archives, shared_segments::SharedSegments,
+    create_network,
+    fault_state::FaultState,
+    impairment::impair_program,
+    network_emulator::NetworkEmulator,
+    s3_archive::configure_s3_archives,
+    services::{add_service_link, configure_local_services, create_services},
+    shared_segments::SharedSegments,
 };
 use crate::{
     base_state::BaseState,
     faulty,
     history::{Clock, QuorumChange},
     progress::start_progress,
-    workload::{Action, Workload},
+    workload::{Action, Processes, Workload},
 };
 use anyhow::{Result, ensure};
 use itertools::iproduct;
 use parking_lot::Mutex;
 use septet_config::BankDirectory;
 use septet_crypto::BankId;
-use septet_devnet::{Devnet, PortReservation, ServiceCluster, get_service_base_port, wait_for_services};
+use septet_devnet::{Devnet, PortReservation, Service, get_service_base_port};
 use septet_ledger::Role;
 use septet_process::{Cluster, ProcessId, Program};
 use std::{
@@ -31,7 +36,7 @@ const READINESS_TIMEOUT: Duration = Duration::from_secs(300);
 /// How to run the banks on this machine.
 #[derive(Clone, Debug, clap::Args)]
 pub struct LocalOptions {
-    /// The `septet` binary that honest banks run [default: the one beside this program]
+    /// The `septet` binary that honest banks, relays and hosts run [default: the one beside this program]
     #[arg(long, value_name = "FILE")]
     pub septet_binary: Option<PathBuf>,
     /// The `septet-bench` binary that faulty banks run. The default is this program.
@@ -54,12 +59,21 @@ pub struct LocalOptions {
     pub segment_directory: Option<PathBuf>,
 }
 
+impl LocalOptions {
+    fn get_bench_binary(&self) -> Result<PathBuf> {
+        Ok(self.bench_binary.clone().map_or_else(std::env::current_exe, Ok)?)
+    }
+
+    /// Returns the path of the `septet` binary.
+    pub fn get_septet_binary(&self) -> Result<PathBuf> {
+        self.septet_binary.clone().map_or_else(|| Ok(self.get_bench_binary()?.with_file_name("septet")), Ok)
+    }
+}
+
 /// The local banks and their faults. The processes are killed on drop.
 pub struct LocalBanks {
     /// The processes, for faults that no workload action describes.
     pub cluster: Mutex<Cluster>,
-    /// The relays and the mailbox hosts, if the workload uses relays.
-    pub services: Mutex<ServiceCluster>,
     /// The Byzantine processes with the keys of replaced operators.
     replaced_operators: Mutex<Cluster>,
     network: NetworkEmulator,
@@ -75,8 +89,7 @@ pub struct LocalBanks {
 impl LocalBanks {
     /// Creates the banks of `workload` in `path` and starts their processes.
     pub fn start(path: &Path, workload: &Workload, base: &BaseState, options: &LocalOptions) -> Result<(Devnet, Self)> {
-        let bench_binary = options.bench_binary.clone().map_or_else(std::env::current_exe, Ok)?;
-        let septet_binary = options.septet_binary.clone().unwrap_or_else(|| bench_binary.with_file_name("septet"));
+        let (bench_binary, septet_binary) = (options.get_bench_binary()?, options.get_septet_binary()?);
         ensure!(septet_binary.is_file(), "{} does not exist; build the `septet` package", septet_binary.display());
 
         let ports = PortReservation::acquire()?;
@@ -95,8 +108,11 @@ impl LocalBanks {
         }
         let has_partition = workload.events.iter().any(|event| matches!(event.action, Action::Partition { .. }));
         let mut proxy_result = Ok(());
-        let service_port =
-            workload.uses_relays.then(|| get_service_base_port(ports.get_base_port(), options.worker_count.get()));
+        let service_port = get_service_base_port(ports.get_base_port(), options.worker_count.get());
+        let service_round_trip = workload.get_service_round_trip();
+        create_services(&Service::list_defaults(path, service_port)?, workload, |address| {
+            add_service_link(&mut network, BankId::ALL[0], service_round_trip, address)
+        })?;
         let devnet = create_network(path, workload, layouts, base, service_port, |source, destination, address| {
             let round_trip = workload.get_round_trip(source, destination);
             if round_trip.is_zero() && !has_partition {
@@ -108,12 +124,14 @@ impl LocalBanks {
                 .unwrap_or(address)
         })?;
         proxy_result?;
+        let relay_thread_count =
+            NonZeroUsize::new(thread_count.map_or(0, |count| count.get() / 2)).unwrap_or(NonZeroUsize::MIN);
+        configure_local_services(&devnet, service_round_trip, relay_thread_count, &mut network)?;
         let shared_segments = options.segment_directory.as_deref().map(SharedSegments::create).transpose()?;
         if let Some(segments) = &shared_segments {
             devnet.banks.iter().try_for_each(|bank| segments.link_archive(bank))?;
         }
 
-        let services = ServiceCluster::start(&devnet.list_services()?, &septet_binary)?.into();
         let mut honest_program = Program::from_septet(septet_binary);
         if let Some(cores) = &options.bank_cores {
             let executable = std::mem::replace(&mut honest_program.executable, "taskset".into());
@@ -133,6 +151,7 @@ impl LocalBanks {
             cluster.set_program(bank, behavior.get_role(), behavior.to_program(&bench_binary));
         }
         state.byzantine = workload.list_byzantine_banks();
+        state.needs_relay = workload.uses_relays;
         cluster.start_all()?;
         let quorum_changes = Mutex::new(vec![QuorumChange { time_us: 0, has_quorum: state.has_quorum() }]);
         let wrong_clocks = workload.impairments.iter().filter(|impairment| impairment.clock_offset_ms != 0);
@@ -144,7 +163,6 @@ impl LocalBanks {
             devnet,
             Self {
                 cluster,
-                services,
                 replaced_operators,
                 network,
                 state,
@@ -170,15 +188,12 @@ impl LocalBanks {
             },
             check_alive,
         )
-        .await?;
-        wait_for_services(&devnet.list_services()?, READINESS_TIMEOUT, || self.services.lock().check_alive()).await
+        .await
     }
 
     /// Lists the role and the operating system's id of each running process.
     pub fn list_processes(&self) -> Vec<(String, u32)> {
-        let (cluster, services) = (self.cluster.lock(), self.services.lock());
-        let banks = cluster.list_pids().into_iter().map(|(process, id)| (process.role.to_string(), id));
-        banks.chain(services.list_pids().into_iter().map(|(service, id)| (service.role.to_owned(), id))).collect()
+        self.cluster.lock().list_pids().into_iter().map(|(process, id)| (process.role.to_string(), id)).collect()
     }
 
     /// Returns the cause once the emulated network has failed.
@@ -187,7 +202,14 @@ impl LocalBanks {
     }
 
     /// Applies the fault of `action`, and records its effect on the quorum at the time of `clock`.
-    pub fn inject_fault(&self, action: &Action, clock: Clock) -> Result<()> {
+    ///
+    /// `apply_to_services` applies the part that concerns relays and hosts.
+    pub fn inject_fault(
+        &self,
+        action: &Action,
+        clock: Clock,
+        apply_to_services: impl FnOnce() -> Result<()>,
+    ) -> Result<()> {
         let mut state = self.state.lock();
         state.apply_action(action);
         if matches!(action, Action::SendBadShares { .. }) {
@@ -195,6 +217,7 @@ impl LocalBanks {
         }
         self.quorum_changes.lock().push(QuorumChange { time_us: clock.read_us(), has_quorum: None });
         self.execute_action(action)?;
+        apply_to_services()?;
         self.quorum_changes.lock().push(QuorumChange { time_us: clock.read_us(), has_quorum: state.has_quorum() });
         Ok(())
     }
@@ -202,10 +225,10 @@ impl LocalBanks {
     fn execute_action(&self, action: &Action) -> Result<()> {
         let mut cluster = self.cluster.lock();
         match action {
-            Action::Kill { banks } => cluster.kill_processes(|process| banks.contains(&process.bank)),
-            Action::Restart { banks } => banks.iter().try_for_each(|bank| cluster.start_bank(*bank))?,
-            Action::Pause { banks } => banks.iter().for_each(|bank| cluster.pause_bank(*bank)),
-            Action::Resume { banks } => banks.iter().for_each(|bank| cluster.resume_bank(*bank)),
+            Action::Kill(Processes { banks, .. }) => cluster.kill_processes(|process| banks.contains(&process.bank)),
+            Action::Restart(Processes { banks, .. }) => banks.iter().try_for_each(|bank| cluster.start_bank(*bank))?,
+            Action::Pause(Processes { banks, .. }) => banks.iter().for_each(|bank| cluster.pause_bank(*bank)),
+            Action::Resume(Processes { banks, .. }) => banks.iter().for_each(|bank| cluster.resume_bank(*bank)),
             Action::Wipe { banks } => {
                 for &bank in banks {
                     cluster.wipe_bank(bank)?;
@@ -238,13 +261,6 @@ impl LocalBanks {
     /// Fails if a process with replaced keys has exited, because the run would then not test those keys.
     pub fn check_replaced_operators(&self) -> Result<()> {
         self.replaced_operators.lock().check_alive()
-    }
-
-    /// Heals the partition, and resumes or restarts every process.
-    pub fn remove_faults(&self, clock: Clock) -> Result<()> {
-        let banks = BankId::ALL.to_vec();
-        let actions = [Action::Heal {}, Action::Resume { banks: banks.clone() }, Action::Restart { banks }];
-        actions.iter().try_for_each(|action| self.inject_fault(action, clock))
     }
 
     /// Returns the banks that corrupt shares, if no other fault of the run so far could have silenced them.

@@ -6,45 +6,35 @@ mod impairment;
 mod local;
 mod network_emulator;
 mod s3_archive;
+mod services;
 mod shared_segments;
 pub mod successors;
 
 pub use fault_log::FaultLog;
 pub use local::{LocalBanks, LocalOptions};
+pub use services::{LocalServices, create_services};
 
 use crate::{base_state::BaseState, simulator::TEST_PARAMETERS, workload::Workload};
 use anyhow::Result;
 use septet_config::BankLayout;
 use septet_crypto::BankId;
-use septet_devnet::{Devnet, DevnetOptions, Service};
-use septet_relay::{ClientLimits, RelayConfig};
+use septet_devnet::{Devnet, DevnetOptions};
+use septet_ledger::RuleVersion;
 use septet_validator as validator;
-use std::{net::SocketAddr, num::NonZeroU32, path::Path};
+use std::{net::SocketAddr, path::Path};
 
 /// Long enough to compute the real proofs of a replay under one anchor.
 const ANCHOR_LIFETIME_MS: u64 = 24 * 3_600_000;
 
-/// All simulated wallets have the generator's address, so the limits of one client must not apply to it.
-fn lift_client_limits(relay: &Service) -> Result<()> {
-    let limit = NonZeroU32::MAX;
-    let client_limits = ClientLimits {
-        requests_per_second: limit,
-        burst_size: limit,
-        max_concurrent_requests: limit,
-        ..ClientLimits::default()
-    };
-    let path = relay.path.join(RelayConfig::FILE_NAME);
-    let config = RelayConfig { client_limits, ..toml::from_slice(&std::fs::read(&path)?)? };
-    Ok(std::fs::write(path, toml::to_string(&config)?)?)
-}
-
-/// Writes seven bank directories to `path`. Equal arguments give the same ledger on every machine.
+/// Writes seven bank directories to `path`, which has the result of [`create_services`].
+///
+/// Equal arguments give the same ledger on every machine.
 pub fn create_network(
     path: &Path,
     workload: &Workload,
     mut layouts: Vec<BankLayout>,
     base: &BaseState,
-    service_base_port: Option<u16>,
+    service_base_port: u16,
     map_address: impl FnMut(BankId, BankId, SocketAddr) -> SocketAddr,
 ) -> Result<Devnet> {
     if let Some(policy) = &workload.archive {
@@ -53,7 +43,8 @@ pub fn create_network(
     let options = DevnetOptions {
         seed: Some(workload.seed),
         has_wallet_tls: workload.wallets.is_some(),
-        service_base_port,
+        // A ledger of earlier rules gets its directory once it has activated version 4.
+        service_base_port: (workload.get_first_rule_version() >= RuleVersion::V4).then_some(service_base_port),
         map_address: Box::new(map_address),
         edit_genesis: Box::new(|genesis| {
             genesis.network_name = "Septet benchmark".into();
@@ -69,7 +60,7 @@ pub fn create_network(
             septet_store::link_base(base_directory, &validator::get_store_directory(bank))?;
         }
     }
-    devnet.list_services()?.iter().filter(|service| service.role == "relay").try_for_each(lift_client_limits)?;
+    devnet.create_missing_services(service_base_port)?;
     successors::prepare_replacements(&devnet, workload, &layouts)?;
     Ok(devnet)
 }

@@ -101,7 +101,9 @@ impl<'a> Checker<'a> {
             self.total_order.check_row(row, violations);
             self.anchors.record_entry(entry);
             let plaintext = match operation {
-                Operation::Payment(body) => self.payments.check_payment(entry, body, violations),
+                Operation::Payment(_) | Operation::Account(_) | Operation::Sweep(_) => {
+                    self.payments.check_payment(entry, operation, violations)
+                }
                 Operation::Order(order) if order.content.get_kind() == OrderKind::Freeze => {
                     self.payments.record_freeze();
                     None

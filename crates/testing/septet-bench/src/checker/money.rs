@@ -29,21 +29,17 @@ impl MoneyChecker {
     }
 
     pub fn check_row(&mut self, row: &LedgerRow, plaintext: Option<&EscrowPlaintext>, violations: &mut Violations) {
-        match &row.1 {
-            Operation::Bank(SignedAction { action: BankAction::Deposit(deposit), .. }) => {
-                self.supply += i128::from(deposit.amount);
-                self.add_amount(&deposit.account_id, deposit.amount.into());
-            }
-            Operation::Payment(body) => {
-                let withdrawn = i128::from(body.withdrawal.map_or(Amount::ZERO, |withdrawal| withdrawal.amount.into()));
-                self.supply -= withdrawn;
-                require!(violations, self.supply >= 0, NegativeSupply, "supply is {} at {:?}", self.supply, row.0);
-                if let Some(plaintext) = plaintext {
-                    self.add_amount(&plaintext.sender, -withdrawn - i128::from(plaintext.amount));
-                    self.add_amount(&plaintext.recipient, plaintext.amount.into());
-                }
-            }
-            _ => {}
+        if let Operation::Bank(SignedAction { action: BankAction::Deposit(deposit), .. }) = &row.1 {
+            self.supply += i128::from(deposit.amount);
+            self.add_amount(&deposit.account_id, deposit.amount.into());
+        }
+        let Some(body) = row.1.to_proven_body() else { return };
+        let withdrawn = i128::from(body.get_withdrawal().map_or(Amount::ZERO, |withdrawal| withdrawal.amount.into()));
+        self.supply -= withdrawn;
+        require!(violations, self.supply >= 0, NegativeSupply, "supply is {} at {:?}", self.supply, row.0);
+        if let Some(plaintext) = plaintext {
+            self.add_amount(&plaintext.sender, -withdrawn - i128::from(plaintext.amount));
+            self.add_amount(&plaintext.recipient, plaintext.amount.into());
         }
     }
 

@@ -7,7 +7,7 @@ use super::{
 use crate::history::{History, OrderRecord};
 use foldhash::HashMap;
 use septet_crypto::{AccountId, BankId, EscrowPlaintext, OrderId, QUORUM};
-use septet_ledger::{ApprovedOrder, BankAction, Operation, OrderAction, Sequence, SignedAction};
+use septet_ledger::{AccountKind, ApprovedOrder, BankAction, Operation, OrderAction, Sequence, SignedAction};
 use std::collections::BTreeSet;
 
 pub struct OrderChecker<'a> {
@@ -42,6 +42,9 @@ impl<'a> OrderChecker<'a> {
         let sequence = row.0.sequence;
         match &row.1 {
             Operation::Payment(_) => self.check_payment(sequence, plaintext, violations),
+            Operation::Account(body) if matches!(body.kind, AccountKind::Private { .. }) => {
+                self.check_payment(sequence, plaintext, violations);
+            }
             Operation::Order(order) => self.apply_order(sequence, order, violations),
             Operation::Bank(SignedAction { bank, action: BankAction::Deal { .. }, .. }) => {
                 self.dealers.insert(*bank);

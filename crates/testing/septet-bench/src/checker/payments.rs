@@ -5,10 +5,13 @@ use super::{
     liveness::has_overlap,
     violation::{Violations, require},
 };
-use crate::history::{History, PaymentKind, PaymentRecord, Response, Submission};
+use crate::history::{History, PaymentKind, PaymentRecord, Response, Submission, get_id_nullifier};
 use foldhash::{HashMap, HashMapExt, HashSet, HashSetExt};
-use septet_crypto::{Digest, EscrowPlaintext, FieldElement, Nullifier, encode};
-use septet_ledger::{LedgerEntry, PaymentBody, ResolutionAction, Sequence};
+use itertools::chain;
+use septet_crypto::{AccountId, Digest, EscrowPlaintext, FieldElement, Nullifier, TracingTag, encode};
+use septet_ledger::{
+    AccountBody, AccountKind, LedgerEntry, Operation, ProvenBody, ResolutionAction, Sequence, SweepBody,
+};
 use std::ops::Range;
 
 pub struct PaymentChecker<'a> {
@@ -18,6 +21,7 @@ pub struct PaymentChecker<'a> {
     bodies: HashMap<&'a Digest, (&'a PaymentRecord, Option<Sequence>)>,
     spends: HashMap<Nullifier, Sequence>,
     ephemeral_keys: HashSet<FieldElement>,
+    tracing_tags: HashSet<TracingTag>,
     /// Whether the ledger has a freeze, which may be from an earlier run.
     has_freeze: bool,
     retired_circuits: HashSet<u8>,
@@ -31,13 +35,14 @@ impl<'a> PaymentChecker<'a> {
             bodies.extend(record.submissions.iter().map(|submission| (&submission.body_hash, (record, None))));
         }
         let (spends, ephemeral_keys) =
-            (HashMap::with_capacity(2 * payment_count), HashSet::with_capacity(payment_count));
+            (HashMap::with_capacity(3 * payment_count), HashSet::with_capacity(payment_count));
         Self {
             histories,
             assumptions,
             bodies,
             spends,
             ephemeral_keys,
+            tracing_tags: HashSet::with_capacity(payment_count),
             has_freeze: false,
             retired_circuits: HashSet::new(),
         }
@@ -47,19 +52,30 @@ impl<'a> PaymentChecker<'a> {
     pub fn check_payment(
         &mut self,
         entry: &LedgerEntry,
-        body: &PaymentBody,
+        operation: &Operation,
         violations: &mut Violations,
     ) -> Option<&'a EscrowPlaintext> {
-        let sequence = entry.sequence;
-        let is_retired = self.retired_circuits.contains(&body.circuit_version);
+        let (sequence, body) = (entry.sequence, operation.to_proven_body()?);
+        let is_retired = self.retired_circuits.contains(&body.get_context().circuit_version);
         require!(violations, !is_retired, RetiredCircuitAccepted, "payment {sequence}");
-        for nullifier in body.nullifiers {
+        let (note_nullifiers, ephemeral_key, tracing_tag) = match body {
+            ProvenBody::Payment(body) => (&body.nullifiers[1..], body.escrow.ephemeral_key, None),
+            ProvenBody::Account(AccountBody { transition, .. }) => {
+                (&transition.note_nullifiers[..], transition.ephemeral_key, Some(transition.tracing_tag))
+            }
+            ProvenBody::Sweep(SweepBody { transition, .. }) => {
+                (&transition.note_nullifiers[..], transition.ephemeral_key, Some(transition.tracing_tag))
+            }
+        };
+        for nullifier in chain!([body.get_first_nullifier()], note_nullifiers.iter().copied(), get_id_nullifier(body)) {
             if let Some(earlier) = self.spends.insert(nullifier, sequence) {
                 violations.add(Rule::DoubleSpend, format_args!("payments {earlier} and {sequence} spend {nullifier}"));
             }
         }
-        let is_fresh = self.ephemeral_keys.insert(body.escrow.ephemeral_key.to_coordinates()[0]);
+        let is_fresh = self.ephemeral_keys.insert(ephemeral_key.to_coordinates()[0]);
         require!(violations, is_fresh, RepeatedEphemeralKey, "payment {sequence} repeats an earlier payment's R");
+        let is_fresh = tracing_tag.is_none_or(|tag| self.tracing_tags.insert(tag));
+        require!(violations, is_fresh, RepeatedTracingTag, "payment {sequence} repeats an earlier payment's tag");
 
         let Some((record, ledger_sequence)) = self.bodies.get_mut(&entry.operation_hash) else {
             require!(
@@ -75,7 +91,7 @@ impl<'a> PaymentChecker<'a> {
         require!(violations, *kind != PaymentKind::InvalidProof, InvalidProofAccepted, "payment {sequence}");
         let is_unspent = *kind != PaymentKind::PreloadedNullifier;
         require!(violations, is_unspent, DoubleSpend, "payment {sequence} spends a nullifier of the base state");
-        require!(violations, !contains_plaintext(body, plaintext), PlaintextOnLedger, "payment {sequence}");
+        require!(violations, !contains_plaintext(operation, plaintext), PlaintextOnLedger, "payment {sequence}");
         Some(plaintext)
     }
 
@@ -113,7 +129,7 @@ impl<'a> PaymentChecker<'a> {
     /// Returns whether a conflicting payment, overload or the lack of a quorum explains why `record` has no certificate.
     fn justifies_no_certificate(&self, record: &PaymentRecord, quorum_periods: &[Range<u64>]) -> bool {
         let is_committed = record.submissions.iter().any(|submission| self.bodies[&submission.body_hash].1.is_some());
-        if self.has_spent_nullifier(record) && !is_committed {
+        if (self.has_spent_nullifier(record) || self.has_spent_id(record)) && !is_committed {
             return true;
         }
         let Assumptions { payment_deadline, stall_timeout, is_within_capacity, .. } = *self.assumptions;
@@ -132,6 +148,10 @@ impl<'a> PaymentChecker<'a> {
 
     fn has_spent_nullifier(&self, record: &PaymentRecord) -> bool {
         record.nullifiers.iter().any(|nullifier| self.spends.contains_key(nullifier))
+    }
+
+    fn has_spent_id(&self, record: &PaymentRecord) -> bool {
+        record.id_nullifier.is_some_and(|nullifier| self.spends.contains_key(&nullifier))
     }
 
     fn check_response(&self, record: &PaymentRecord, submission: &Submission, violations: &mut Violations) {
@@ -164,6 +184,7 @@ impl<'a> PaymentChecker<'a> {
             "stale_freeze_root" => self.has_freeze,
             "retired_circuit" => own_sequence.is_none() && !self.retired_circuits.is_empty(),
             "invalid_proof" => record.kind == PaymentKind::InvalidProof,
+            "repeated_id" => own_sequence.is_none() && self.has_spent_id(record),
             "spent_nullifier" => {
                 let is_spent = self.has_spent_nullifier(record);
                 own_sequence.is_none() && (is_spent || record.kind == PaymentKind::PreloadedNullifier)
@@ -173,9 +194,12 @@ impl<'a> PaymentChecker<'a> {
     }
 }
 
-fn contains_plaintext(body: &PaymentBody, plaintext: &EscrowPlaintext) -> bool {
-    let bytes = encode(body);
-    let accounts = [plaintext.sender, plaintext.recipient];
-    accounts.iter().any(|account| memchr::memmem::find(&bytes, account.0.as_bytes()).is_some())
-        || body.escrow.elements.contains(&plaintext.amount.into())
+/// An opening and a burn name their account by design.
+fn contains_plaintext(operation: &Operation, plaintext: &EscrowPlaintext) -> bool {
+    let (bytes, body) = (encode(operation), operation.to_proven_body());
+    let is_public = matches!(operation, Operation::Account(body) if !matches!(body.kind, AccountKind::Private { .. }));
+    let has_account = |account: AccountId| memchr::memmem::find(&bytes, account.0.as_bytes()).is_some();
+    let escrow = body.and_then(ProvenBody::get_escrow);
+    (!is_public && [plaintext.sender, plaintext.recipient].into_iter().any(has_account))
+        || escrow.is_some_and(|(escrow, _)| escrow.elements.contains(&plaintext.amount.into()))
 }

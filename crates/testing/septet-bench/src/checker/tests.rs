@@ -7,10 +7,11 @@ use crate::{
 };
 use jubjub::{AffinePoint, Fr};
 use septet_crypto::{
-    AccountId, Amount, Digest, EscrowCiphertext, EscrowPlaintext, FreezeRoot, LedgerId, NoteCommitment, NoteRoot,
-    Nullifier, OrderId, Signature, get_escrow_generator, hash_value,
+    AccountId, Amount, Digest, EscrowPlaintext, FreezeRoot, LedgerId, Month, NoteCommitment, NoteRoot, Nullifier,
+    OrderId, Signature, TracingTag, get_escrow_generator, hash_value,
 };
 use septet_ledger::{Height, merkle_log::Frontier, *};
+use septet_proof::{AccountTransition, SweepTransition};
 
 const BANKS: [BankId; 7] = BankId::ALL;
 const LEDGER_ID: LedgerId = LedgerId(Digest([1; 32]));
@@ -89,13 +90,14 @@ impl Scenario {
     }
 
     /// Commits a payment of 10 from account `sender` to account 2.
-    fn commit_payment(&mut self, sender: u8, edit_body: impl FnOnce(&mut PaymentBody)) -> Sequence {
+    fn commit_payment(&mut self, sender: u8, edit_body: impl FnOnce(&mut AccountBody)) -> Sequence {
         let mut body = create_body(self.history.payments.len() as u64);
         edit_body(&mut body);
         let plaintext = EscrowPlaintext { sender: get_account(sender), recipient: get_account(2), amount: Amount(10) };
-        let mut record = PaymentRecord::new(PaymentKind::Valid, ProofSource::Real, plaintext, &body);
+        let mut record =
+            PaymentRecord::new(PaymentKind::Valid, ProofSource::Real, plaintext, ProvenBody::Account(&body));
         let mut submission = Submission::new(Some(BANKS[0]), body.compute_hash(), self.history.end_us);
-        let sequence = self.commit_operation(Operation::Payment(body));
+        let sequence = self.commit_operation(Operation::Account(body.into()));
         (submission.response, submission.received_us) = (Response::Certified(sequence), submission.sent_us + 1);
         record.submissions.push(submission);
         self.history.payments.push(record);
@@ -129,8 +131,12 @@ impl Scenario {
     /// Adds a valid payment that ends with `response`, and then a minute in which other payments commit.
     fn add_unsettled_payment(&mut self, response: Response) -> &mut PaymentRecord {
         let (body, arrival_us, index) = (create_body(99), self.history.end_us, self.history.payments.len());
-        let record =
-            PaymentRecord::new(PaymentKind::Valid, ProofSource::Real, self.history.payments[1].plaintext, &body);
+        let record = PaymentRecord::new(
+            PaymentKind::Valid,
+            ProofSource::Real,
+            self.history.payments[1].plaintext,
+            ProvenBody::Account(&body),
+        );
         let submission = Submission { response, ..Submission::new(Some(BANKS[6]), body.compute_hash(), arrival_us) };
         self.history.payments.push(PaymentRecord { arrival_us, submissions: vec![submission], ..record });
         self.commit_payment(3, |_| {});
@@ -174,23 +180,37 @@ impl Scenario {
     }
 }
 
-fn create_body(index: u64) -> PaymentBody {
+fn create_body(index: u64) -> AccountBody {
     let ephemeral_key = AffinePoint::from(get_escrow_generator() * Fr::from(index + 1)).try_into().unwrap();
     let output = OutputNote {
         commitment: NoteCommitment(0.into()),
         tag: NoteTag([0; 16]),
         ciphertext: NoteCiphertext([0; NOTE_CIPHERTEXT_SIZE]),
     };
-    PaymentBody {
-        ledger_id: LEDGER_ID,
-        circuit_version: 1,
-        anchor_time_ms: 0,
-        anchor: NoteRoot(0.into()),
-        freeze_root: FreezeRoot(0.into()),
-        nullifiers: [2 * index, 2 * index + 1].map(|value| Nullifier(value.into())),
-        outputs: [output, output],
-        escrow: EscrowCiphertext { ephemeral_key, elements: [0.into(); 3] },
-        withdrawal: None,
+    let [state_nullifier, note_nullifier, id_nullifier] =
+        [0, 1, 2].map(|offset| Nullifier((3 * index + offset).into()));
+    AccountBody {
+        header: TransitionHeader {
+            ledger_id: LEDGER_ID,
+            circuit_version: 1,
+            anchor_time_ms: 0,
+            anchor: NoteRoot(0.into()),
+            month: Month(0),
+        },
+        transition: AccountTransition {
+            state_nullifier,
+            state_commitment: NoteCommitment(0.into()),
+            tracing_tag: TracingTag(index.into()),
+            ephemeral_key,
+            balance_ciphertext: 0.into(),
+            note_nullifiers: [note_nullifier],
+            position_ciphertext: [0.into()],
+        },
+        state_ciphertext: StateCiphertext([0; STATE_CIPHERTEXT_SIZE]),
+        id_nullifier,
+        output,
+        escrow_ciphertext: [0.into(); 3],
+        kind: AccountKind::Private { freeze_root: FreezeRoot(0.into()), withdrawal: None },
     }
 }
 
@@ -202,7 +222,7 @@ fn assert_breaks(expected: &[Rule], seed_violation: impl FnOnce(&mut Scenario)) 
 }
 
 #[track_caller]
-fn assert_payment_breaks(expected: Rule, edit_body: impl FnOnce(&mut PaymentBody)) {
+fn assert_payment_breaks(expected: Rule, edit_body: impl FnOnce(&mut AccountBody)) {
     assert_breaks(&[expected], |run| _ = run.commit_payment(3, edit_body));
 }
 
@@ -233,8 +253,13 @@ fn keeps_evidence_against_each_bank_after_many_violations_of_another() {
 
 #[test]
 fn detects_violations_of_p1() {
-    assert_payment_breaks(Rule::DoubleSpend, |body| body.nullifiers[1] = create_body(0).nullifiers[0]);
-    assert_payment_breaks(Rule::DoubleSpend, |body| body.nullifiers[1] = body.nullifiers[0]);
+    let spent = create_body(0).transition.state_nullifier;
+    assert_payment_breaks(Rule::DoubleSpend, |body| body.transition.state_nullifier = spent);
+    assert_payment_breaks(Rule::DoubleSpend, |body| body.transition.note_nullifiers = [spent]);
+    assert_payment_breaks(Rule::DoubleSpend, |body| body.id_nullifier = create_body(0).id_nullifier);
+    assert_payment_breaks(Rule::DoubleSpend, |body| {
+        body.transition.note_nullifiers = [body.transition.state_nullifier]
+    });
     assert_breaks(&[Rule::DoubleSpend], |run| run.history.payments[1].kind = PaymentKind::PreloadedNullifier);
     assert_breaks(&[Rule::InvalidResponse], |run| run.add_response(Response::Invalid("four signatures".into())));
     assert_breaks(&[Rule::LostPayment], |run| run.add_response(Response::Certified(Sequence(99))));
@@ -243,9 +268,46 @@ fn detects_violations_of_p1() {
 }
 
 #[test]
+fn detects_a_note_that_another_circuit_has_spent() {
+    let AccountBody { header, transition, state_ciphertext, output, .. } = create_body(7);
+    let AccountTransition { state_nullifier, state_commitment, tracing_tag, ephemeral_key, .. } = transition;
+    for (nullifier, expected) in
+        [(100, &[Rule::UnsubmittedPayment][..]), (1, &[Rule::DoubleSpend, Rule::UnsubmittedPayment])]
+    {
+        let nullifier = Nullifier(nullifier.into());
+        let payment = PaymentBody {
+            ledger_id: LEDGER_ID,
+            circuit_version: 1,
+            anchor_time_ms: 0,
+            anchor: header.anchor,
+            freeze_root: FreezeRoot(0.into()),
+            nullifiers: [state_nullifier, nullifier],
+            outputs: [output; 2],
+            escrow: create_body(7).get_escrow(),
+            withdrawal: None,
+        };
+        let mut note_nullifiers = std::array::from_fn(|index| Nullifier((200 + index as u64).into()));
+        note_nullifiers[15] = nullifier;
+        let transition = SweepTransition {
+            state_nullifier,
+            state_commitment,
+            tracing_tag,
+            ephemeral_key,
+            balance_ciphertext: 0.into(),
+            note_nullifiers,
+            position_ciphertext: [0.into(); 3],
+        };
+        let sweep = SweepBody { header, transition, state_ciphertext };
+        for operation in [Operation::Payment(payment), Operation::Sweep(sweep.into())] {
+            assert_breaks(expected, |run| _ = run.commit_operation(operation));
+        }
+    }
+}
+
+#[test]
 fn detects_violations_of_p2() {
     assert_eq!(Scenario::new().list_broken_rules(|rows| rows.swap(0, 1)), [Rule::DivergentLedgers]);
-    assert_breaks(&[Rule::MalformedLedger], |run| run.rows[9].1 = Operation::Payment(create_body(9)));
+    assert_breaks(&[Rule::MalformedLedger], |run| run.rows[9].1 = Operation::Account(create_body(9).into()));
     assert_breaks(&[Rule::CheckpointMismatch], |run| run.rows[9].0.time_ms += 1);
     assert_breaks(&[Rule::ConflictingCheckpoints], |run| run.history.checkpoints[3].height = Height(2));
     assert_breaks(&[Rule::RealTimeOrder], |run| {
@@ -282,7 +344,7 @@ fn applies_the_cutoff_of_a_retired_circuit() {
     for (circuit_version, expected) in [(1, &[Rule::RetiredCircuitAccepted][..]), (2, &[])] {
         assert_breaks(expected, |run| {
             retire_circuit(run);
-            run.commit_payment(3, |body| body.circuit_version = circuit_version);
+            run.commit_payment(3, |body| body.header.circuit_version = circuit_version);
         });
     }
     assert_breaks(&[Rule::WrongRejection], |run| {
@@ -324,7 +386,7 @@ fn detects_violations_of_p3() {
 
 #[test]
 fn detects_violations_of_p4() {
-    for code in ["spent_nullifier", "invalid_proof", "wrong_ledger"] {
+    for code in ["spent_nullifier", "repeated_id", "invalid_proof", "wrong_ledger"] {
         assert_breaks(&[Rule::WrongRejection], |run| run.add_response(Response::Rejected(code.into())));
     }
     for (has_quorum, expected) in [(true, &[Rule::UnsettledPayment, Rule::Stall][..]), (false, &[])] {
@@ -342,11 +404,14 @@ fn detects_violations_of_p4() {
 
 #[test]
 fn detects_violations_of_p5() {
-    assert_payment_breaks(Rule::PlaintextOnLedger, |body| body.escrow.elements[2] = 10.into());
+    assert_payment_breaks(Rule::PlaintextOnLedger, |body| body.escrow_ciphertext[2] = 10.into());
     assert_payment_breaks(Rule::PlaintextOnLedger, |body| {
-        body.outputs[1].ciphertext.0[5..37].copy_from_slice(get_account(2).0.as_bytes());
+        body.output.ciphertext.0[5..37].copy_from_slice(get_account(2).0.as_bytes());
     });
-    assert_payment_breaks(Rule::RepeatedEphemeralKey, |body| body.escrow = create_body(0).escrow);
+    assert_payment_breaks(Rule::RepeatedEphemeralKey, |body| {
+        body.transition.ephemeral_key = create_body(0).transition.ephemeral_key
+    });
+    assert_payment_breaks(Rule::RepeatedTracingTag, |body| body.transition.tracing_tag = TracingTag(0.into()));
     let dealers = [0, 1, 2, 3, 3].map(|index| BANKS[index]);
     assert_eq!(Scenario::with_dealers(&dealers).list_broken_rules(|_| {}), [Rule::TooFewDealers]);
 }
@@ -358,7 +423,9 @@ fn detects_created_and_lost_money() {
         paying_bank: BANKS[0],
         beneficiary_commitment: Digest::default(),
     };
-    assert_payment_breaks(Rule::NegativeSupply, |body| body.withdrawal = Some(withdrawal));
+    assert_payment_breaks(Rule::NegativeSupply, |body| {
+        body.kind = AccountKind::Private { freeze_root: FreezeRoot(0.into()), withdrawal: Some(withdrawal) };
+    });
     assert_breaks(&[Rule::WrongBalance], |run| run.history.final_balances.push((get_account(2), 10)));
     assert_breaks(&[Rule::InvalidProofAccepted], |run| run.history.payments[1].kind = PaymentKind::InvalidProof);
     assert_breaks(&[Rule::UnsubmittedPayment], |run| _ = run.history.payments.pop());
@@ -408,7 +475,12 @@ fn requires_a_cause_for_a_valid_payment_without_a_certificate() {
     assert_breaks(&[], |run| {
         run.add_unsettled_payment(Response::Refused("overloaded".into())).submissions[0].received_us += 31 * SECOND_US;
     });
-    assert_breaks(&[], |run| run.add_unsettled_payment(Response::Abandoned).nullifiers = create_body(0).nullifiers);
+    assert_breaks(&[], |run| run.add_unsettled_payment(Response::Abandoned).nullifiers[1] = Nullifier(0.into()));
+    for (code, expected) in [("repeated_id", &[][..]), ("spent_nullifier", &[Rule::WrongRejection])] {
+        assert_breaks(expected, |run| {
+            run.add_unsettled_payment(Response::Rejected(code.into())).id_nullifier = Some(create_body(0).id_nullifier);
+        });
+    }
     assert_breaks(&[], |run| {
         let time_us = run.add_unsettled_payment(Response::Abandoned).arrival_us + 29 * SECOND_US;
         run.history.quorum_changes.push(QuorumChange { time_us, has_quorum: None });

@@ -56,6 +56,7 @@ pub enum Rule {
     CommitWithoutQuorum,
     PlaintextOnLedger,
     RepeatedEphemeralKey,
+    RepeatedTracingTag,
     TooFewDealers,
     InvalidProofAccepted,
     RetiredCircuitAccepted,
@@ -79,7 +80,7 @@ impl Rule {
             UnapprovedOrder | UnauthorizedReveal | WrongReveal | HonestBankBlamed | BadSharesNotBlamed => Promise::P3,
             WrongRejection | StaleAnswer | UnsettledPayment | ProcessExit | WalletFailure | Stall | UnfinishedOrder
             | CommitWithoutQuorum => Promise::P4,
-            PlaintextOnLedger | RepeatedEphemeralKey | TooFewDealers => Promise::P5,
+            PlaintextOnLedger | RepeatedEphemeralKey | RepeatedTracingTag | TooFewDealers => Promise::P5,
             InvalidProofAccepted | RetiredCircuitAccepted | UnsubmittedPayment | NegativeSupply | WrongBalance => {
                 Promise::Conservation
             }

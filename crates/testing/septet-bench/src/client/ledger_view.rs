@@ -1,20 +1,27 @@
 //! The anchors, freeze lists and health reports that simulated wallets know, with the time at which they learned each.
 
-use super::LedgerClient;
-use crate::simulator::Roots;
+use super::{
+    LedgerClient,
+    freeze_list::{FreezeHistory, FreezeList},
+};
+use crate::simulator::{ProvingCircuit, Roots};
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::RwLock;
 use septet_api::HealthyBanks;
-use septet_crypto::{AccountId, BANK_COUNT, BankId, FREEZE_SHARD_COUNT, FreezeRoot, FreezeTree, MAX_FAULTY_BANKS};
-use septet_ledger::{Anchor, Checkpoint, view::GetFreezeExcerpt};
+use septet_crypto::{AccountId, BANK_COUNT, BankId, Digest, FreezeRoot, MAX_FAULTY_BANKS};
+use septet_ledger::{
+    Anchor, Checkpoint, CircuitKind,
+    view::{GetFreezeExcerpt, GetFreezeUpdate, ProvingParameters},
+};
 use septet_wallet::settlement::rank_banks;
 use std::{sync::Arc, time::Duration};
 use tokio::{
-    sync::Notify,
-    task::spawn_blocking,
+    sync::{Notify, watch},
+    task::block_in_place,
     time::{MissedTickBehavior, interval, sleep, timeout},
 };
+use tokio_util::task::AbortOnDropHandle;
 
 /// Certificates carry checkpoints, so a status is requested only after this long without one.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,64 +41,90 @@ pub struct ProvingState {
 /// A list of values, each with the time from which it is known. The first is known from time 0.
 struct Timeline<T>(RwLock<Vec<(u64, T)>>);
 
-impl<T> Timeline<T> {
-    fn new(first: T) -> Self {
-        Self(RwLock::new(vec![(0, first)]))
+impl<T: PartialEq> Timeline<T> {
+    /// Adds `value` as known from `time_us`, unless it equals the newest one. Returns whether it was added.
+    fn add_value(&self, time_us: u64, value: T) -> bool {
+        let mut values = self.0.write();
+        let is_new = values.last().is_none_or(|(_, newest)| *newest != value);
+        values.extend(is_new.then_some((time_us, value)));
+        is_new
     }
 
-    /// Calls `read` with the values that are known at `time_us`, newest first.
-    fn read_known<R>(&self, time_us: u64, read: impl FnOnce(&mut dyn Iterator<Item = &T>) -> Option<R>) -> R {
+    /// Calls `read` with the newest value that is known at `time_us`.
+    fn read_known<R>(&self, time_us: u64, read: impl FnOnce(&T) -> R) -> R {
         let values = self.0.read();
-        let mut known = values.iter().rev().skip_while(|(known_us, _)| *known_us > time_us).map(|(_, value)| value);
-        read(&mut known).expect("the first value is always known")
+        read(&values.iter().rfind(|(known_us, _)| *known_us <= time_us).unwrap_or(&values[0]).1)
     }
 }
 
 /// Follows the certified ledger on behalf of all simulated wallets.
 pub struct LedgerView {
     client: Arc<LedgerClient>,
-    anchors: Timeline<Anchor>,
-    freeze_trees: Timeline<FreezeTree>,
-    freeze_changes: Notify,
+    /// The kind of circuit that wallets use if the ledger has one.
+    preferred_kind: CircuitKind,
+    anchors: Timeline<(Anchor, ProvingCircuit)>,
+    freezes: RwLock<FreezeHistory>,
+    changes: Notify,
     /// The reports of the last three banks that answered.
     health_reports: Timeline<Vec<HealthyBanks>>,
 }
 
 impl LedgerView {
-    /// Starts from the newest checkpoint that `client` has verified.
-    pub async fn new(client: Arc<LedgerClient>) -> Result<Self> {
-        let (checkpoint, bank) = (*client.newest_checkpoint.borrow()).context("no checkpoint is verified")?;
-        let (anchors, freeze_trees) = (Timeline::new(checkpoint.anchor), Timeline::new(FreezeTree::default()));
-        let view = Self {
+    /// Waits until a wallet can prove under the newest checkpoint that `client` has verified. The task keeps the view current.
+    pub async fn start(client: Arc<LedgerClient>, preferred_kind: CircuitKind) -> (Arc<Self>, AbortOnDropHandle<()>) {
+        let view = Arc::new(Self {
             client,
-            anchors,
-            freeze_trees,
-            freeze_changes: Notify::new(),
-            health_reports: Timeline::new(Vec::new()),
-        };
-        view.apply_checkpoint(&checkpoint, bank).await?;
-        Ok(view)
+            preferred_kind,
+            anchors: Timeline(RwLock::default()),
+            freezes: RwLock::default(),
+            changes: Notify::new(),
+            health_reports: Timeline(RwLock::new(vec![(0, Vec::new())])),
+        });
+        let task = AbortOnDropHandle::new(tokio::spawn(view.clone().follow_ledger()));
+        let has_freeze_list = || view.get_freeze_root() == view.client.get_newest_checkpoint().freeze_root;
+        view.wait_until(|| !view.anchors.0.read().is_empty() && has_freeze_list()).await;
+        (view, task)
     }
 
-    /// Returns what `account` proves against if it starts proving at `time_us`.
-    pub fn get_proving_state(&self, account: &AccountId, time_us: u64) -> ProvingState {
-        let anchor = self.anchors.read_known(time_us, |anchors| anchors.next().copied());
-        self.freeze_trees.read_known(time_us, |trees| {
-            let (age, tree) = trees.enumerate().find(|(_, tree)| tree.get_slot(account).is_none())?;
-            Some(ProvingState { roots: Roots { anchor, freeze_root: tree.root() }, is_frozen: age > 0 })
-        })
+    /// Returns the circuit of a wallet that starts proving at `time_us`, and what each of `accounts` proves against.
+    pub fn get_proving_states<'a>(
+        &self,
+        accounts: impl IntoIterator<Item = &'a AccountId>,
+        time_us: u64,
+    ) -> (ProvingCircuit, Vec<ProvingState>) {
+        let ((anchor, circuit), freezes) = (self.anchors.read_known(time_us, |known| *known), self.freezes.read());
+        let get_state = |account| {
+            let (freeze_root, is_frozen) = freezes.find_usable_root(account, time_us);
+            ProvingState { roots: Roots { anchor, freeze_root }, is_frozen }
+        };
+        (circuit, accounts.into_iter().map(get_state).collect())
+    }
+
+    /// Returns the newest circuit, and the newest state that `account` can use.
+    pub fn get_newest_state(&self, account: &AccountId) -> (ProvingCircuit, ProvingState) {
+        let (circuit, states) = self.get_proving_states([account], u64::MAX);
+        (circuit, states[0])
     }
 
     /// Returns the newest known freeze root.
     pub fn get_freeze_root(&self) -> FreezeRoot {
-        self.freeze_trees.read_known(u64::MAX, |trees| trees.next().map(FreezeTree::root))
+        self.freezes.read().get_newest_root()
     }
 
     /// Waits until the newest known freeze root differs from `root`.
     pub async fn wait_for_other_freeze_root(&self, root: FreezeRoot) {
+        self.wait_until(|| self.get_freeze_root() != root).await;
+    }
+
+    /// Waits until wallets prove for a circuit other than `version`.
+    pub async fn wait_for_other_circuit(&self, version: u8) {
+        self.wait_until(|| self.anchors.read_known(u64::MAX, |(_, circuit)| circuit.version != version)).await;
+    }
+
+    async fn wait_until(&self, condition: impl Fn() -> bool) {
         loop {
-            let change = self.freeze_changes.notified();
-            if self.get_freeze_root() != root {
+            let change = self.changes.notified();
+            if condition() {
                 return;
             }
             change.await;
@@ -100,12 +133,13 @@ impl LedgerView {
 
     /// Ranks `banks` as a wallet does that starts proving at `time_us`.
     pub fn rank_banks(&self, banks: &mut [BankId], time_us: u64) {
-        self.health_reports.read_known(time_us, |reports| reports.next().map(|reports| rank_banks(banks, reports)));
+        self.health_reports.read_known(time_us, |reports| rank_banks(banks, reports));
     }
 
-    /// Keeps the view current. It never returns.
-    pub async fn follow_ledger(self: Arc<Self>) {
-        tokio::join!(self.follow_checkpoints(), self.follow_health());
+    /// The freeze list has its own task, so that hashing a large order delays no anchor.
+    async fn follow_ledger(self: Arc<Self>) {
+        let _freezes = AbortOnDropHandle::new(tokio::spawn(self.clone().follow_freezes()));
+        tokio::join!(self.follow_anchors(), self.follow_health());
     }
 
     async fn follow_health(&self) {
@@ -123,51 +157,100 @@ impl LedgerView {
                 Some(answer) = polls.next() => reports.extend(answer.ok().flatten()),
             }
             reports.drain(..reports.len().saturating_sub(MAX_FAULTY_BANKS + 1));
-            if self.health_reports.read_known(u64::MAX, |known| known.next().map(|last| *last != reports)) {
-                self.health_reports.0.write().push((self.client.clock.read_us(), reports.clone()));
-            }
+            self.health_reports.add_value(self.client.clock.read_us(), reports.clone());
         }
     }
 
-    async fn follow_checkpoints(&self) {
-        let mut checkpoints = self.client.newest_checkpoint.subscribe();
-        let mut has_failed = false;
-        for next_bank in BankId::ALL.into_iter().cycle() {
-            if has_failed || timeout(POLL_INTERVAL, checkpoints.changed()).await.is_err() {
-                // A bank that is down or slow is skipped. A verified status updates `checkpoints`.
-                let _ = timeout(POLL_INTERVAL, self.client.get_status(next_bank)).await;
-            }
-            let (checkpoint, sender) = (*checkpoints.borrow_and_update()).expect("`new` found a checkpoint");
-            has_failed = self.apply_checkpoint(&checkpoint, if has_failed { next_bank } else { sender }).await.is_err();
-            if has_failed {
-                sleep(RETRY_INTERVAL).await;
-            }
+    async fn follow_anchors(&self) {
+        let (mut checkpoints, mut parameters) = (CheckpointFeed::new(&self.client), None);
+        loop {
+            let (checkpoint, bank) = checkpoints.take_next().await;
+            checkpoints.has_failed = self.update_anchor(&mut parameters, &checkpoint, bank).await.is_err();
         }
     }
 
-    async fn apply_checkpoint(&self, checkpoint: &Checkpoint, bank: BankId) -> Result<()> {
-        if self.anchors.read_known(u64::MAX, |anchors| anchors.next().copied()) != checkpoint.anchor {
-            self.anchors.0.write().push((self.client.clock.read_us(), checkpoint.anchor));
-        }
-        if self.get_freeze_root() != checkpoint.freeze_root {
-            let tree = self.download_freeze_tree(bank).await?;
-            ensure!(tree.root() == checkpoint.freeze_root, "the freeze list of bank {bank} is not the certified one");
-            self.freeze_trees.0.write().push((self.client.clock.read_us(), tree));
-            self.freeze_changes.notify_waiters();
+    async fn update_anchor(
+        &self,
+        known: &mut Option<(Digest, ProvingParameters)>,
+        checkpoint: &Checkpoint,
+        bank: BankId,
+    ) -> Result<()> {
+        let (_, parameters) = match known {
+            Some(known) if known.0 == checkpoint.parameters_hash => known,
+            _ => {
+                let parameters = timeout(DOWNLOAD_TIMEOUT, self.client.fetch_parameters(bank, checkpoint)).await??;
+                known.insert((checkpoint.parameters_hash, parameters))
+            }
+        };
+        // The simulator lacks the trapdoor of a ceremony, so wallets stay with a version until it is retired.
+        let circuits = &parameters.public.circuits;
+        let circuit = circuits.iter().find(|circuit| circuit.get_kind() == self.preferred_kind).or(circuits.first());
+        let circuit = circuit.context("the ledger has no circuit")?;
+        let find_month = || parameters.find_month_key(checkpoint.anchor.time_ms).context("the anchor has no month");
+        let month = (circuit.get_kind() == CircuitKind::Account).then(find_month).transpose()?;
+        let circuit =
+            ProvingCircuit { version: circuit.circuit_version, month: month.map(|(month, key)| (month, *key)) };
+        if self.anchors.add_value(self.client.clock.read_us(), (checkpoint.anchor, circuit)) {
+            self.changes.notify_waiters();
         }
         Ok(())
     }
 
-    async fn download_freeze_tree(&self, bank: BankId) -> Result<FreezeTree> {
-        let (mut version, mut shards) = (0, Vec::new());
-        while shards.len() < FREEZE_SHARD_COUNT {
-            let (first_shard, shard_count) = (shards.len() as u8, (FREEZE_SHARD_COUNT - shards.len()) as u8);
-            let query = GetFreezeExcerpt { first_shard, shard_count };
-            let excerpt = timeout(DOWNLOAD_TIMEOUT, self.client.send_query(bank, &query)).await??;
-            ensure!(!excerpt.shards.is_empty(), "bank {bank} sent no shard of the freeze list");
-            version = excerpt.summary.version;
-            shards.extend(excerpt.shards);
+    async fn follow_freezes(self: Arc<Self>) {
+        let (mut checkpoints, mut list) = (CheckpointFeed::new(&self.client), FreezeList::default());
+        loop {
+            let (Checkpoint { freeze_root, .. }, bank) = checkpoints.take_next().await;
+            checkpoints.has_failed = self.get_freeze_root() != freeze_root
+                && self.update_freeze_list(&mut list, freeze_root, bank).await.is_err();
         }
-        Ok(spawn_blocking(move || FreezeTree::restore(version, shards.into_iter().flatten())).await??)
+    }
+
+    /// Brings `list` to the certified `root`. After a failure, it keeps the shards that it has updated.
+    async fn update_freeze_list(&self, list: &mut FreezeList, root: FreezeRoot, bank: BankId) -> Result<()> {
+        let query = GetFreezeUpdate { since_version: list.version };
+        let update = timeout(DOWNLOAD_TIMEOUT, self.client.send_query(bank, &query)).await??;
+        ensure!(update.summary.compute_root() == root, "bank {bank} has another freeze root than {root}");
+        block_in_place(|| list.apply_changes(&update.changes.unwrap_or_default()));
+        let mut next_index = 0;
+        while let Some(indexes) = list.find_outdated_shards(&update.summary, next_index) {
+            let query = GetFreezeExcerpt { first_shard: indexes.start as u8, shard_count: indexes.len() as u8 };
+            let shards = timeout(DOWNLOAD_TIMEOUT, self.client.send_query(bank, &query)).await??.shards;
+            ensure!(!shards.is_empty(), "bank {bank} sent no shard of the freeze list");
+            block_in_place(|| list.replace_shards(indexes.start, &shards))?;
+            next_index = indexes.start + shards.len();
+        }
+        let changes = list.take_changes(&update.summary)?;
+        self.freezes.write().add_root(self.client.clock.read_us(), root, &changes);
+        self.changes.notify_waiters();
+        Ok(())
+    }
+}
+
+/// The newest verified checkpoints, each with the bank to ask about it.
+struct CheckpointFeed<'a> {
+    client: &'a LedgerClient,
+    checkpoints: watch::Receiver<Option<(Checkpoint, BankId)>>,
+    bank_index: usize,
+    /// Whether the last bank gave no usable answer, so that the next one is asked.
+    has_failed: bool,
+}
+
+impl<'a> CheckpointFeed<'a> {
+    fn new(client: &'a LedgerClient) -> Self {
+        Self { client, checkpoints: client.newest_checkpoint.subscribe(), bank_index: 0, has_failed: false }
+    }
+
+    async fn take_next(&mut self) -> (Checkpoint, BankId) {
+        self.bank_index = (self.bank_index + 1) % BANK_COUNT;
+        let next_bank = BankId::ALL[self.bank_index];
+        if self.has_failed {
+            sleep(RETRY_INTERVAL).await;
+        }
+        if self.has_failed || timeout(POLL_INTERVAL, self.checkpoints.changed()).await.is_err() {
+            // A bank that is down or slow is skipped. A verified status updates `checkpoints`.
+            let _ = timeout(POLL_INTERVAL, self.client.get_status(next_bank)).await;
+        }
+        let (checkpoint, sender) = (*self.checkpoints.borrow_and_update()).expect("a checkpoint is verified");
+        (checkpoint, if self.has_failed { next_bank } else { sender })
     }
 }

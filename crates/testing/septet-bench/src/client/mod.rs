@@ -2,6 +2,7 @@
 
 mod access_network;
 mod connection;
+mod freeze_list;
 mod ledger_view;
 mod relays;
 mod shards;
@@ -21,14 +22,14 @@ use http::response::Parts;
 use parking_lot::RwLock;
 use relays::RelayClients;
 use septet_api::{
-    ClientError, ClientOptions, HealthyBanks, WalletQuery, decode_response, fetch_committees, format_submission_path,
-    select_entry_worker, transport::Route,
+    ClientError, ClientOptions, HealthyBanks, WalletQuery, decode_response, endpoint, fetch_committees,
+    format_submission_path, select_entry_worker, transport::Route,
 };
 use septet_crypto::{BankId, Digest, Nullifier};
 use septet_ledger::{
     CertificateError, CertifiedCheckpoint, Checkpoint, CommitCertificate, CommitteeChain, CommitteeEpoch, Genesis,
-    NetworkFile, Payment, Sequence,
-    view::{GetStatus, LedgerStatus},
+    NetworkFile, Payment, ProvenOperation, Sequence,
+    view::{GetStatus, LedgerStatus, ProvingParameters},
 };
 use septet_oblivious::Destination;
 use std::time::Duration;
@@ -48,18 +49,18 @@ pub struct EncodedPayment {
     pub bytes: Bytes,
 }
 
-impl From<&Payment> for EncodedPayment {
-    fn from(payment: &Payment) -> Self {
+impl From<&ProvenOperation> for EncodedPayment {
+    fn from(payment: &ProvenOperation) -> Self {
         Self {
-            body_hash: payment.body.compute_hash(),
-            first_nullifier: payment.body.nullifiers[0],
+            body_hash: payment.get_operation().compute_hash(),
+            first_nullifier: payment.get_body().get_first_nullifier(),
             bytes: payment.to_bytes().into(),
         }
     }
 }
 
 impl EncodedPayment {
-    /// Decodes the payment.
+    /// Decodes a payment of the first circuit.
     pub fn to_payment(&self) -> Payment {
         Payment::from_bytes(&self.bytes).expect("the bytes are those of a payment")
     }
@@ -220,6 +221,15 @@ impl LedgerClient {
     pub async fn send_query<Q: WalletQuery>(&self, bank: BankId, query: &Q) -> Result<Q::Output, ClientError> {
         let (head, body) = self.fetch_path(bank, query.to_path()).await?;
         decode_response(head.status.as_u16(), &body)
+    }
+
+    /// Returns the circuits and the monthly keys to which the verified `checkpoint` commits.
+    pub async fn fetch_parameters(&self, bank: BankId, checkpoint: &Checkpoint) -> Result<ProvingParameters> {
+        let path = format!("{}{}", endpoint::PARAMETERS.get_prefix(), checkpoint.parameters_hash);
+        let (head, body) = self.fetch_path(bank, path).await?;
+        let parameters: ProvingParameters = decode_response(head.status.as_u16(), &body)?;
+        parameters.verify(checkpoint)?;
+        Ok(parameters)
     }
 
     /// Returns the banks that `bank` reports as healthy.

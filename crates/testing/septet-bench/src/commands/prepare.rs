@@ -2,10 +2,16 @@
 
 use super::WorkloadArguments;
 use anyhow::{Context, Result, ensure};
-use septet_bench::{banks::create_network, base_state::BaseState, faulty::set_bad_share_fraction, workload::Action};
+use septet_bench::{
+    banks::{create_network, create_services},
+    base_state::BaseState,
+    faulty::set_bad_share_fraction,
+    workload::Action,
+};
 use septet_config::{BankDirectory, BankHosts, BankLayout};
 use septet_console::{Credentials, model::OfficerRole, provision_test_officers};
 use septet_crypto::{BANK_COUNT, BankId, Digest, hash_value};
+use septet_devnet::Service;
 use std::{
     net::{IpAddr, ToSocketAddrs},
     path::PathBuf,
@@ -22,7 +28,13 @@ pub struct PrepareCommand {
     /// further host runs a worker; without one, the first host does
     #[arg(long = "bank", required = true, value_name = "HOST[,WORKER_HOST...]", value_parser = resolve_hosts)]
     banks: Vec<BankHosts>,
-    /// The first port of bank 1. The banks use consecutive ports, so they can share a host
+    /// The host of a relay; give it twice. The default is the loopback address, on which `run` starts the relays
+    #[arg(long = "relay", value_name = "HOST", value_parser = resolve_host)]
+    relays: Vec<IpAddr>,
+    /// The same for the two mailbox hosts
+    #[arg(long = "mailbox", value_name = "HOST", value_parser = resolve_host)]
+    mailboxes: Vec<IpAddr>,
+    /// The first port of bank 1. The banks, and then the relays and mailbox hosts, use consecutive ports, so they can share a host
     #[arg(long, default_value_t = 7000, value_parser = clap::value_parser!(u16).range(1..))]
     base_port: u16,
     /// The directory of cached base states, on the file system of --directory
@@ -37,12 +49,23 @@ impl PrepareCommand {
     pub fn run(self) -> Result<()> {
         ensure!(self.banks.len() == BANK_COUNT, "--bank is given {} times, expected {BANK_COUNT}", self.banks.len());
         let workload = self.workload.load_workload()?;
-        ensure!(!workload.uses_relays, "the workload sets uses_relays, which needs banks on this machine");
+        let get_port_after = |bank_count: usize| {
+            let port_counts = self.banks[..bank_count].iter().map(|hosts| BankLayout::count_ports(hosts.workers.len()));
+            u16::try_from(usize::from(self.base_port) + port_counts.sum::<usize>()).context("--base-port is too high")
+        };
+        let service_port = get_port_after(BANK_COUNT)?;
+        let mut services = Service::list_defaults(&self.directory, service_port)?;
+        for (option, addresses, is_relay) in [("--relay", &self.relays, true), ("--mailbox", &self.mailboxes, false)] {
+            let selected = Vec::from_iter(services.iter_mut().filter(|service| service.is_relay() == is_relay));
+            let (count, expected_count) = (addresses.len(), selected.len());
+            ensure!(
+                count == 0 || count == expected_count,
+                "{option} is given {count} times, expected {expected_count}"
+            );
+            selected.into_iter().zip(addresses).for_each(|(service, ip)| service.address.set_ip(*ip));
+        }
         let create_layout = |bank: BankId| {
-            let earlier_banks = self.banks[..bank.to_index()].iter();
-            let port_offset: usize = earlier_banks.map(|hosts| BankLayout::count_ports(hosts.workers.len())).sum();
-            let base_port =
-                u16::try_from(usize::from(self.base_port) + port_offset).context("--base-port is too high")?;
+            let base_port = get_port_after(bank.to_index())?;
             let mut layout = BankLayout::new(bank, &self.banks[bank.to_index()], base_port)?;
             // The generator acts as every bank's officers.
             layout.config.console.web_listen.set_ip(layout.config.console.listen.ip());
@@ -53,7 +76,8 @@ impl PrepareCommand {
             Some(digest) => BaseState { digest, directory: None },
             None => BaseState::load_or_build(&workload, &self.work_directory)?,
         };
-        let devnet = create_network(&self.directory, &workload, layouts, &base, None, |_, _, address| address)?;
+        create_services(&services, &workload, Ok)?;
+        let devnet = create_network(&self.directory, &workload, layouts, &base, service_port, |_, _, address| address)?;
         devnet.banks.iter().try_for_each(|bank| derive_officer_tokens(bank, workload.seed))?;
         for event in workload.list_events_by_time() {
             if let Action::SendBadShares { banks, fraction } = &event.action {
@@ -79,11 +103,12 @@ fn derive_officer_tokens(bank: &BankDirectory, seed: u64) -> Result<()> {
     provision_test_officers(bank, &console_url)
 }
 
+fn resolve_host(host: &str) -> Result<IpAddr> {
+    let addresses = (host.trim(), 0).to_socket_addrs().ok().into_iter().flatten();
+    addresses.map(|address| address.ip()).min().with_context(|| format!("cannot resolve host {host:?}"))
+}
+
 fn resolve_hosts(text: &str) -> Result<BankHosts> {
-    let resolve_host = |host: &str| {
-        let addresses = (host.trim(), 0).to_socket_addrs().ok().into_iter().flatten();
-        addresses.map(|address| address.ip()).min().with_context(|| format!("cannot resolve host {host:?}"))
-    };
     let hosts: Vec<IpAddr> = text.split(',').map(resolve_host).collect::<Result<_>>()?;
     let workers = if hosts.len() == 1 { &hosts } else { &hosts[1..] };
     Ok(BankHosts { workers: workers.iter().map(|&ip| ip.into()).collect(), ..BankHosts::from_single_host(hosts[0], 0) })

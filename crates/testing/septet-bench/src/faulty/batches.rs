@@ -8,7 +8,7 @@ use futures::future::join_all;
 use septet_config::BankDirectory;
 use septet_crypto::{BANK_COUNT, BankId, PublicKey};
 use septet_ledger::{
-    Operation, Payment,
+    Operation, ProvenOperation,
     batch::{Batch, BatchBuilder, BatchCertificate, BatchKind},
 };
 use septet_link::{Client, TokioContext};
@@ -76,8 +76,8 @@ pub(super) fn run_forging_worker(directory: &BankDirectory, worker_index: usize)
         let intercept_payment = move |request: Request, next: Next| {
             let (origin, (parts, body)) = (origin.clone(), request.into_parts());
             async move {
-                let body = axum::body::to_bytes(body, Payment::WIRE_SIZE).await.unwrap_or_default();
-                if let Ok(payment) = Payment::from_bytes(&body) {
+                let body = axum::body::to_bytes(body, ProvenOperation::MAX_WIRE_SIZE).await.unwrap_or_default();
+                if let Ok(payment) = ProvenOperation::from_bytes(&body) {
                     origin.send_altered_payment(payment).await;
                 }
                 next.run(Request::from_parts(parts, body.into())).await
@@ -116,11 +116,17 @@ impl BatchOrigin {
     }
 
     /// Changes a field that only the proof protects, and submits the batch with whatever acknowledgements it gets.
-    async fn send_altered_payment(&self, mut payment: Payment) {
+    async fn send_altered_payment(&self, payment: ProvenOperation) {
         count_faulty_action();
-        payment.body.outputs[1].ciphertext.0[0] ^= 1;
+        let mut operation = payment.get_operation().clone();
+        match &mut operation {
+            Operation::Payment(body) => body.outputs[1].ciphertext.0[0] ^= 1,
+            Operation::Account(body) => body.output.ciphertext.0[0] ^= 1,
+            Operation::Sweep(body) => body.state_ciphertext.0[0] ^= 1,
+            _ => unreachable!("the operation has a proof"),
+        }
         let mut builder = BatchBuilder::new(BatchKind::Payments);
-        builder.add_operation(&Operation::Payment(payment.body), Some(payment.proof));
+        builder.add_operation(&operation, Some(payment.proof));
         let batch = &self.seal_batch(builder);
         let send_batch = async |(&bank, worker): (&BankId, &Client<WorkerProtocol>)| match worker
             .call(WorkerRequest::StoreBatch(batch.clone().into()), ACKNOWLEDGEMENT_TIMEOUT)

@@ -3,7 +3,7 @@
 use super::{Generator, real_proofs::RealProver};
 use crate::{
     base_state,
-    history::{PaymentKind, ProofSource},
+    history::{PaymentKind, ProofSource, get_id_nullifier, get_input_nullifiers},
     progress::start_progress,
     random::derive_rng,
     simulator::Draft,
@@ -14,7 +14,7 @@ use itertools::Itertools;
 use rand::{Rng, RngExt};
 use rayon::prelude::*;
 use septet_crypto::EscrowPlaintext;
-use septet_ledger::Payment;
+use septet_ledger::ProvenOperation;
 use serde::{Deserialize, Serialize};
 use std::{sync::Arc, time::Duration};
 use tokio::{
@@ -49,7 +49,7 @@ pub struct Assignment {
 #[expect(clippy::large_enum_variant, reason = "most runs have only the larger variant")]
 pub(super) enum Content {
     Simulated(Draft),
-    Real(EscrowPlaintext, Box<Payment>),
+    Real(EscrowPlaintext, Box<ProvenOperation>),
 }
 
 /// A scheduled payment with its prepared companions.
@@ -170,19 +170,30 @@ impl Producer<'_> {
         let mut companions = Vec::new();
         if schedule.companions.has_double_spend {
             let preloaded_count = self.generator.assignment.workload.preloaded_nullifier_count;
-            let (kind, nullifier) = match content {
-                _ if preloaded_count > 0 && rng.random() => {
-                    (PaymentKind::PreloadedNullifier, base_state::get_nullifier(rng.random_range(0..preloaded_count)))
+            // A payment of the first circuit has no id that another could repeat.
+            let has_ids = self.generator.view.get_newest_state(&get_plaintext(schedule).sender).0.month.is_some();
+            let (nullifiers, id_nullifier) = match content {
+                Content::Simulated(draft) => (draft.nullifiers, has_ids.then_some(draft.id_nullifier)),
+                Content::Real(_, payment) => {
+                    (get_input_nullifiers(payment.get_body()), get_id_nullifier(payment.get_body()))
                 }
-                Content::Simulated(draft) => (PaymentKind::Conflicting, draft.nullifiers[rng.random_range(0..2)]),
-                Content::Real(_, payment) => (PaymentKind::Conflicting, payment.body.nullifiers[0]),
             };
-            let mut draft = draft_payment(rng);
-            draft.nullifiers[rng.random_range(0..2)] = nullifier;
+            let (mut draft, mut kind) = (draft_payment(rng), PaymentKind::Conflicting);
+            if preloaded_count > 0 && rng.random() {
+                kind = PaymentKind::PreloadedNullifier;
+                draft.nullifiers[rng.random_range(0..2)] =
+                    base_state::get_nullifier(rng.random_range(0..preloaded_count));
+            } else if let Some(id_nullifier) = id_nullifier.filter(|_| rng.random_ratio(1, 3)) {
+                draft.id_nullifier = id_nullifier;
+            } else {
+                draft.nullifiers[rng.random_range(0..2)] = nullifiers[rng.random_range(0..2)];
+            }
             companions.push((kind, draft));
         }
         if schedule.companions.has_invalid_proof {
-            companions.push((PaymentKind::InvalidProof, draft_payment(rng)));
+            let mut draft = draft_payment(rng);
+            draft.invalidate_proof();
+            companions.push((PaymentKind::InvalidProof, draft));
         }
         companions.shrink_to_fit();
         companions

@@ -17,13 +17,13 @@ use crate::{
     client::{LedgerClient, LedgerView, SHARD_COUNT},
     history::{History, PaymentRecord},
     progress::start_progress,
-    simulator::{Draft, PaymentDrafter},
+    simulator::{AccountPayment, Draft, PaymentDrafter},
 };
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use septet_crypto::{Amount, EscrowPlaintext};
-use septet_ledger::{NetworkFile, Payment};
+use septet_ledger::{CircuitKind, NetworkFile};
 use sessions::Sessions;
 use std::{
     collections::BTreeMap,
@@ -33,7 +33,7 @@ use std::{
 use tokio::{
     sync::Semaphore,
     task::spawn_blocking,
-    time::{sleep, sleep_until},
+    time::{sleep, sleep_until, timeout},
 };
 use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 
@@ -73,7 +73,11 @@ impl Generator {
         let status = client.wait_for_escrow_key(KEY_GENERATION_TIMEOUT).await?;
         let (checkpoint, escrow_key) = (status.certified_checkpoint.checkpoint, status.parameters.escrow_key);
         assignment.first_sequence.get_or_insert(checkpoint.entry_count);
-        let view = Arc::new(LedgerView::new(client.clone()).await?);
+        let kind = if assignment.workload.wallets.is_some() { CircuitKind::Payment } else { CircuitKind::Account };
+        let (view, view_task) =
+            timeout(KEY_GENERATION_TIMEOUT, LedgerView::start(client.clone(), kind)).await.with_context(|| {
+                format!("no bank served a monthly key and the freeze list within {KEY_GENERATION_TIMEOUT:?}")
+            })?;
         let create_drafter = move || PaymentDrafter::new(checkpoint.ledger_id, escrow_key.expect("it was awaited"));
         let sessions = assignment.workload.wallets.clone().map(|activity| Sessions::new(network, &client, activity));
         Ok(Arc::new(Self {
@@ -85,7 +89,7 @@ impl Generator {
             payers: TaskTracker::new(),
             started_batch_count: AtomicUsize::new(0),
             completion_permits: Arc::new(Semaphore::new(4 * SHARD_COUNT)),
-            _view_task: AbortOnDropHandle::new(tokio::spawn(view.clone().follow_ledger())),
+            _view_task: view_task,
             view,
         }))
     }
@@ -160,10 +164,10 @@ impl Generator {
         self.drafter.draft_payments(&[EscrowPlaintext { sender, recipient, amount }], &mut rand::rng()).remove(0)
     }
 
-    /// Completes `draft` under the newest roots that its sender can use.
-    pub fn complete_draft(&self, draft: &Draft) -> Payment {
-        let state = self.view.get_proving_state(&draft.plaintext.sender, u64::MAX);
-        self.drafter.complete_drafts([(draft, state.roots)]).remove(0)
+    /// Completes `draft` under the newest roots that its sender can use. The ledger must have an account circuit.
+    pub fn complete_draft(&self, draft: &Draft) -> AccountPayment {
+        let (circuit, state) = self.view.get_newest_state(&draft.plaintext.sender);
+        self.drafter.complete_account_payments(&circuit, [(draft, state.roots)]).remove(0)
     }
 
     /// Moves the recorded payments and checkpoints into `history`, and ends it now.

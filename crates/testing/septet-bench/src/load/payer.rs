@@ -6,14 +6,14 @@ use super::{
 };
 use crate::{
     client::{EncodedPayment, LedgerClient, SHARD_COUNT, get_shard_runtime},
-    history::{PaymentKind, PaymentRecord, ProofSource, Response, Submission},
+    history::{PaymentKind, PaymentRecord, ProofSource, Response, Submission, get_id_nullifier},
     simulator::{Draft, Roots},
 };
 use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use septet_api::{ClientError, ErrorCode};
-use septet_crypto::{BANK_COUNT, BankId, EscrowPlaintext, FreezeRoot};
-use septet_ledger::{Anchor, CommitCertificate, Payment, Sequence};
+use septet_crypto::{BANK_COUNT, BankId, EscrowPlaintext};
+use septet_ledger::{Anchor, CommitCertificate, ProofContext, ProvenOperation, Sequence};
 use septet_wallet::{Banks, settlement::settle_payment};
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -77,17 +77,14 @@ impl Generator {
             let draft = if let Content::Simulated(draft) = &arrival.content { Some(draft) } else { None };
             draft.into_iter().chain(arrival.companions.iter().map(|(_, draft)| draft))
         });
-        let get_state = |draft: &Draft| self.view.get_proving_state(&draft.plaintext.sender, proving_start_us);
-        let states: Vec<_> = drafts.clone().map(get_state).collect();
+        let senders = drafts.clone().map(|draft| &draft.plaintext.sender);
+        let (circuit, states) = self.view.get_proving_states(senders, proving_start_us);
         let roots = states.iter().map(|state| Roots { anchor: anchor.unwrap_or(state.roots.anchor), ..state.roots });
-        let payments = self.drafter.complete_drafts(drafts.zip(roots));
+        let payments = self.drafter.complete_operations(&circuit, drafts.zip(roots));
 
         let mut completed = payments.into_iter().zip(states);
         let mut create_simulated_payer = |kind, draft: Draft, arrival_us, bank| {
-            let (mut payment, state) = completed.next().expect("each draft was completed");
-            if kind == PaymentKind::InvalidProof {
-                payment.body.outputs[0].tag.0[0] ^= 1;
-            }
+            let (payment, state) = completed.next().expect("each draft was completed");
             let mut payer = Payer::new(kind, draft.plaintext, &payment, Some(draft), arrival_us, bank);
             if state.is_frozen {
                 payer.mark_frozen();
@@ -114,7 +111,7 @@ impl Generator {
 
     /// Pays `draft` through `entry_bank` like a scheduled payment that arrives now.
     pub async fn settle_draft(self: &Arc<Self>, draft: Draft, entry_bank: BankId) {
-        let (payment, arrival_us) = (self.complete_draft(&draft), self.client.clock.read_us());
+        let (payment, arrival_us) = (self.complete_draft(&draft).to_operation(), self.client.clock.read_us());
         let payer = Payer::new(PaymentKind::Valid, draft.plaintext, &payment, Some(draft), arrival_us, entry_bank);
         self.clone().run_payers(vec![payer], self.get_timeouts()).await;
     }
@@ -123,7 +120,7 @@ impl Generator {
     pub async fn submit_to_banks(
         &self,
         mut record: PaymentRecord,
-        payment: &Payment,
+        payment: &ProvenOperation,
         banks: &[BankId],
     ) -> Vec<Response> {
         let (clock, payment) = (self.client.clock, &EncodedPayment::from(payment));
@@ -152,8 +149,8 @@ struct Payer {
     payment: EncodedPayment,
     /// The payments that [`Self::prove_again`] replaced.
     earlier_payments: Vec<EncodedPayment>,
-    freeze_root: FreezeRoot,
-    circuit_version: u8,
+    /// The circuit and the roots of `payment`.
+    context: ProofContext,
     /// `None` for a real proof, which cannot be made again during the run.
     draft: Option<Draft>,
     /// The wallet's random order of the banks, which starts with the workload's entry bank.
@@ -207,20 +204,20 @@ impl Payer {
     fn new(
         kind: PaymentKind,
         plaintext: EscrowPlaintext,
-        payment: &Payment,
+        payment: &ProvenOperation,
         draft: Option<Draft>,
         arrival_us: u64,
         bank: BankId,
     ) -> Self {
         let source = if draft.is_some() { ProofSource::Simulated } else { ProofSource::Real };
+        let (body, payment) = (payment.get_body(), EncodedPayment::from(payment));
         // Seven is prime, so every stride visits all banks.
-        let bank_stride = 1 + usize::from(payment.body.outputs[1].tag.0[0]) % (BANK_COUNT - 1);
+        let bank_stride = 1 + usize::from(payment.body_hash.0[0]) % (BANK_COUNT - 1);
         Self {
-            record: PaymentRecord { arrival_us, ..PaymentRecord::new(kind, source, plaintext, &payment.body) },
-            payment: payment.into(),
+            record: PaymentRecord { arrival_us, ..PaymentRecord::new(kind, source, plaintext, body) },
+            payment,
             earlier_payments: Vec::new(),
-            freeze_root: payment.body.freeze_root,
-            circuit_version: payment.body.circuit_version,
+            context: body.get_context(),
             draft,
             banks: std::array::from_fn(|index| BankId::ALL[(bank.to_index() + index * bank_stride) % BANK_COUNT]),
             session: None,
@@ -285,23 +282,28 @@ impl Payer {
 
     /// Replaces the payment with one under the new freeze root or circuit. Returns false if the sender is frozen.
     ///
-    /// If no new root is certified until `time_limit`, the rejecting bank lags or lies, and the payment stays as it is.
+    /// If no new root or circuit is certified until `time_limit`, the rejecting bank lags or lies, and the payment stays as it is.
     async fn prove_again(&mut self, generator: &Generator, cause: ErrorCode, time_limit: Instant) -> bool {
-        if cause == ErrorCode::RetiredCircuit {
-            generator.drafter.retire_circuit(self.circuit_version);
-        } else if timeout_at(time_limit, generator.view.wait_for_other_freeze_root(self.freeze_root)).await.is_err() {
+        let wait_for_change = async {
+            match self.context.freeze_root.filter(|_| cause == ErrorCode::StaleFreezeRoot) {
+                Some(root) => generator.view.wait_for_other_freeze_root(root).await,
+                None => generator.view.wait_for_other_circuit(self.context.circuit_version).await,
+            }
+        };
+        if timeout_at(time_limit, wait_for_change).await.is_err() {
             return true;
         }
-        let state = generator.view.get_proving_state(&self.record.plaintext.sender, u64::MAX);
+        let (circuit, state) = generator.view.get_newest_state(&self.record.plaintext.sender);
         if state.is_frozen {
             self.mark_frozen();
             return false;
         }
         tokio::time::sleep(generator.assignment.proving_time).await;
-        let payment = generator.drafter.complete_drafts(self.draft.iter().map(|draft| (draft, state.roots))).remove(0);
+        let drafts = self.draft.iter().map(|draft| (draft, state.roots));
+        let payment = generator.drafter.complete_operations(&circuit, drafts).remove(0);
         self.earlier_payments.push(std::mem::replace(&mut self.payment, (&payment).into()));
-        self.freeze_root = state.roots.freeze_root;
-        self.circuit_version = payment.body.circuit_version;
+        self.context = payment.get_body().get_context();
+        self.record.id_nullifier = get_id_nullifier(payment.get_body());
         true
     }
 }

@@ -44,7 +44,7 @@ pub struct RealTransfer {
 impl RealTransfer {
     /// Returns the record of `payment`, which was proved for this transfer.
     pub fn create_record(&self, kind: PaymentKind, payment: &Payment) -> PaymentRecord {
-        PaymentRecord::new(kind, ProofSource::Real, self.plaintext, &payment.body)
+        PaymentRecord::new(kind, ProofSource::Real, self.plaintext, (&payment.body).into())
     }
 }
 
@@ -133,7 +133,7 @@ impl RealWallets {
             }
             if let Some(payment) = &payment {
                 let record = transfer.create_record(PaymentKind::Frozen, payment);
-                self.generator.submit_to_banks(record, payment, &BankId::ALL).await;
+                self.generator.submit_to_banks(record, &payment.clone().into(), &BankId::ALL).await;
             }
             if Instant::now() >= end {
                 return Ok(());
@@ -145,7 +145,8 @@ impl RealWallets {
         let (client, body_hash) = (&self.generator.client, settled.body.compute_hash());
         let response = (&client.verify_certificate(BankId::ALL[0], &settled.certificate, &body_hash)).into();
         let submission = Submission { bank: None, body_hash, sent_us, received_us: client.clock.read_us(), response };
-        let record = PaymentRecord::new(PaymentKind::Valid, ProofSource::Real, transfer.plaintext, &settled.body);
+        let record =
+            PaymentRecord::new(PaymentKind::Valid, ProofSource::Real, transfer.plaintext, (&settled.body).into());
         self.generator.records.lock().push(PaymentRecord {
             arrival_us: sent_us,
             submissions: vec![submission],

@@ -104,7 +104,7 @@ impl Generator {
         let (sessions, clock) = (self.get_sessions(), self.client.clock);
         let tag = match &arrival.content {
             Content::Simulated(draft) => draft.derive_request_tag(),
-            Content::Real(_, payment) => derive_request_tag(&payment.body.outputs[1].commitment),
+            Content::Real(_, payment) => derive_request_tag(&payment.get_body().list_outputs()[1].commitment),
         };
         let start_us = arrival.schedule.arrival_us + (sessions.activity.payee_lead_ms * 1e3) as u64;
         let payee = pin!(async {

@@ -14,6 +14,7 @@ fn create_record(kind: PaymentKind, arrival_ms: u64, latency_ms: Option<u64>) ->
         arrival_us,
         plaintext: EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: Amount(3) },
         nullifiers: [Nullifier(4.into()); 2],
+        id_nullifier: None,
         submissions: vec![Submission {
             bank: Some(BankId::ALL[0]),
             body_hash: Digest::default(),

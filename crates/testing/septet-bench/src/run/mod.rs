@@ -14,7 +14,7 @@ pub use setup::RunOptions;
 pub use storage_monitor::StorageMeasurements;
 
 use crate::{
-    banks::LocalBanks,
+    banks::{LocalBanks, LocalServices},
     checker::Assumptions,
     history::{Clock, History},
     ledger_reader::check_histories,
@@ -23,7 +23,7 @@ use crate::{
     progress::start_progress,
     report::{Measurements, Report},
     resources::{GENERATOR_ROLE, ResourceMonitor, measure_directory_bytes},
-    workload::{Action, Workload},
+    workload::{Action, Processes, Workload},
 };
 use anyhow::{Context, Result};
 use coordination::Followers;
@@ -46,6 +46,7 @@ pub struct Run {
     pub devnet: Devnet,
     /// `None` if the banks were already running.
     pub local_banks: Option<LocalBanks>,
+    pub services: LocalServices,
     pub generator: Arc<Generator>,
     pub officers: Officers,
     pub real_wallets: RealWallets,
@@ -71,10 +72,10 @@ impl Run {
         self.generator.client.clock
     }
 
-    /// Applies the fault of `action` to the local banks.
+    /// Applies the fault of `action` to the local banks, relays and hosts.
     pub fn inject_fault(&self, action: &Action) -> Result<()> {
         let banks = self.local_banks.as_ref().context("faults need banks on this machine")?;
-        block_in_place(|| banks.inject_fault(action, self.get_clock()))
+        block_in_place(|| banks.inject_fault(action, self.get_clock(), || self.services.inject_fault(action)))
     }
 
     /// Runs the phases and events, then removes the faults and waits for the remaining orders.
@@ -89,7 +90,7 @@ impl Run {
         let progress = start_progress("Running the workload", Some(duration.as_secs()));
         let list_processes = || {
             progress.set_position(start.elapsed().min(duration).as_secs());
-            self.local_banks.iter().flat_map(LocalBanks::list_processes).collect()
+            self.local_banks.iter().flat_map(LocalBanks::list_processes).chain(self.services.list_processes()).collect()
         };
         let orders_finished = Notify::new();
         let send_load = async {
@@ -160,11 +161,16 @@ impl Run {
 
     /// Records the processes that exited by themselves, and then brings every local process back.
     fn remove_faults(&self) -> Result<()> {
+        let record_exit = |result: Result<()>| {
+            self.results.lock().0.process_exits.extend(result.err().map(|error| format!("{error:#}")));
+        };
+        record_exit(self.services.check_alive());
         let Some(banks) = &self.local_banks else { return Ok(()) };
         banks.check_replaced_operators()?;
-        let exit = banks.cluster.lock().check_alive().and_then(|()| banks.services.lock().check_alive()).err();
-        self.results.lock().0.process_exits.extend(exit.map(|error| format!("{error:#}")));
-        block_in_place(|| banks.remove_faults(self.get_clock()))
+        record_exit(banks.cluster.lock().check_alive());
+        let actions =
+            [Action::Heal {}, Action::Resume(Processes::select_all()), Action::Restart(Processes::select_all())];
+        actions.iter().try_for_each(|action| self.inject_fault(action))
     }
 
     /// Checks the recorded history against the banks' ledgers, and stops the local banks.

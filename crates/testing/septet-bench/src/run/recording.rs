@@ -18,7 +18,7 @@ use std::{
     time::Duration,
 };
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 
 /// The first generator's assignment, and the histories of all generators with that one's first.
 pub struct Recording {

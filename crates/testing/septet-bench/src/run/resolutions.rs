@@ -3,12 +3,15 @@
 use super::Run;
 use crate::{
     banks::successors::{derive_staged_keys, get_successor_path, open_current_operator, read_successor_keys},
+    simulator::TEST_PARAMETERS,
     workload::Action,
 };
 use anyhow::{Context, Result};
 use septet_config::BankDirectory;
-use septet_crypto::{BankId, SigningKey};
-use septet_ledger::{CommitteeEpoch, Height, MemberReplacement, NewKeys, ResolutionAction, Role};
+use septet_crypto::{BankId, Digest, SigningKey};
+use septet_ledger::{
+    CircuitKind, CommitteeEpoch, Height, MemberReplacement, NewKeys, ResolutionAction, Role, RuleVersion,
+};
 use septet_process::BankConnection;
 use std::time::Duration;
 use tokio::{
@@ -35,7 +38,12 @@ impl Run {
         let submitter = match action {
             &Action::ActivateRules { rule_version, ref approving_banks } => {
                 let action = ResolutionAction::ActivateRules { rule_version, height: Height::ZERO };
-                return self.commit_resolution(approving_banks, |_| action).await;
+                self.commit_resolution(approving_banks, |_| action).await?;
+                return if rule_version == RuleVersion::V4 {
+                    self.complete_upgrade(approving_banks).await
+                } else {
+                    Ok(())
+                };
             }
             Action::ReplaceKeys { bank, approving_banks } => {
                 self.commit_replacement(*bank, derive_staged_keys(self.get_workload(), *bank), approving_banks).await?;
@@ -54,6 +62,24 @@ impl Run {
             .with_context(|| format!("the committee of epoch {next_epoch} has certified nothing"))?;
         // With banks on other machines, nothing else updates the directories here.
         self.devnet.get_bank(submitter).save_committees(&client.get_committees())
+    }
+
+    /// Adds what a new ledger has from its genesis: the service directory, and the circuits of account states.
+    async fn complete_upgrade(&self, approving_banks: &[BankId]) -> Result<()> {
+        // The services exist, so no port is assigned.
+        let directory = self.devnet.create_missing_services(0)?.context("the genesis has a service directory")?;
+        let mut actions = vec![ResolutionAction::SetDirectory(directory)];
+        let circuits = TEST_PARAMETERS.list_circuits().into_iter();
+        for circuit in circuits.filter(|circuit| circuit.get_kind() != CircuitKind::Payment) {
+            TEST_PARAMETERS.install_key(&circuit, &self.devnet.banks)?;
+            let circuit_hash = circuit.get_circuit_hash().context("the test parameters have no circuit hash")?;
+            actions.push(ResolutionAction::OpenCeremony { circuit_version: circuit.circuit_version, circuit_hash });
+            actions.push(ResolutionAction::AddCircuit { circuit, transcript_hash: Digest::default() });
+        }
+        for action in actions {
+            self.commit_resolution(approving_banks, |_| action).await?;
+        }
+        Ok(())
     }
 
     /// Starts a local `successor` once it is a member. The submitter's answer may need its votes.

@@ -2,7 +2,7 @@
 
 use super::{Run, coordination::Followers};
 use crate::{
-    banks::{LocalBanks, LocalOptions},
+    banks::{LocalBanks, LocalOptions, LocalServices},
     base_state::BaseState,
     history::ProofSource,
     load::{ArrivalQueue, Assignment, Generator, RealWallets, check_real_proof_workload},
@@ -42,7 +42,7 @@ pub struct RunOptions {
     #[arg(long, default_value_t = 300, value_name = "SECONDS")]
     pub catch_up_timeout: u32,
     /// Drive the running banks that `prepare` wrote to this directory, instead of starting banks
-    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["septet_binary", "worker_count", "thread_count", "bank_cores"])]
+    #[arg(long, value_name = "DIRECTORY", conflicts_with_all = ["worker_count", "thread_count", "bank_cores"])]
     pub network: Option<PathBuf>,
     /// Write everything that clients sent and received to this file, for `check`
     #[arg(long, value_name = "FILE", requires = "network")]
@@ -77,6 +77,12 @@ impl Run {
             }
         };
 
+        let services = LocalServices::start(&devnet, &options.local.get_septet_binary()?).await?;
+        if devnet.network.directory.is_some() {
+            let _progress = start_progress("Waiting for the services", None);
+            services.wait_until_ready().await?;
+        }
+
         let progress = start_progress("Funding the real wallets", None);
         let (orders, home_banks) = (OrderLog::new(workload.events.len()), workload.list_officer_banks());
         let assignment = Assignment {
@@ -101,6 +107,7 @@ impl Run {
         Ok(Self {
             devnet,
             local_banks,
+            services,
             generator,
             officers,
             real_wallets,

@@ -44,7 +44,7 @@ impl Run {
             return std::future::pending().await;
         }
         let restarts = self.get_workload().events.iter().filter_map(|event| match &event.action {
-            Action::Restart { banks } => Some(banks.iter().map(|&bank| (bank, event.at_s))),
+            Action::Restart(processes) => Some(processes.banks.iter().map(|&bank| (bank, event.at_s))),
             _ => None,
         });
         let record_restart = async |(bank, at_s)| {

@@ -6,7 +6,7 @@
 
 mod payment;
 
-pub use payment::{Draft, PaymentDrafter, Roots, derive_request_tag};
+pub use payment::{AccountPayment, Draft, PaymentDrafter, ProvingCircuit, Roots, derive_request_tag};
 
 use crate::random::derive_rng;
 use blstrs::{G1Affine, G2Affine};
@@ -50,13 +50,13 @@ pub static ACCOUNT_SIMULATOR: LazyLock<ProofSimulator> =
 /// The simulator of the sweep circuit.
 pub static SWEEP_SIMULATOR: LazyLock<ProofSimulator> = LazyLock::new(|| ProofSimulator::new(Circuit::SWEEP, &TRAPDOOR));
 
-/// The median time of three real proofs on this machine, on at most eight cores.
+/// The median time of three real proofs of an account operation on this machine, on at most eight cores.
 pub static PROVING_TIME: LazyLock<Duration> = LazyLock::new(|| {
     let thread_count = rayon::current_num_threads().min(WALLET_CORE_COUNT);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(thread_count).build().expect("threads can be created");
-    let (key, mut rng) = (&*PROVING_KEY, derive_rng(0, "proving time", 0));
+    let (key, mut rng) = (&generate_proving_key(Circuit::ACCOUNT, CIRCUIT_VERSION), derive_rng(0, "proving time", 0));
     let mut durations = [(); 3].map(|()| {
-        let (inputs, witness) = septet_proof::generate_sample_payment(&mut rng);
+        let (inputs, witness) = septet_proof::generate_sample_account_operation(&mut rng);
         let start = Instant::now();
         pool.install(|| septet_proof::prove(key, &inputs, &witness, &mut rng)).expect("the sample witness is valid");
         start.elapsed()
@@ -65,11 +65,11 @@ pub static PROVING_TIME: LazyLock<Duration> = LazyLock::new(|| {
     durations[1]
 });
 
-/// The part of a simulated proof that does not depend on the statement.
+/// The part of a simulated proof that depends on neither the statement nor the circuit.
 #[derive(Clone)]
 pub struct PartialProof {
     a_and_b: [u8; Proof::SIZE - G1_SIZE],
-    /// The logarithm of `C` if every public input is zero.
+    /// The logarithm of `C` without the terms of the constant and of the public inputs.
     c_offset: Scalar,
 }
 
@@ -106,7 +106,7 @@ impl ProofSimulator {
             let mut a_and_b = [0; Proof::SIZE - G1_SIZE];
             a_and_b[..G1_SIZE].copy_from_slice(&a_points[index].to_compressed());
             a_and_b[G1_SIZE..].copy_from_slice(&b_points[index].to_compressed());
-            PartialProof { a_and_b, c_offset: a[index] * b[index] * self.inverse_delta - self.constant_term }
+            PartialProof { a_and_b, c_offset: a[index] * b[index] * self.inverse_delta }
         };
         (0..count).map(start_proof).collect()
     }
@@ -118,7 +118,8 @@ impl ProofSimulator {
             .then(|| Scalar::from(u64::from(circuit_version)).invert().expect("circuit_version is not zero"));
         let solve_logarithm = |(partial, inputs): &(&PartialProof, I)| {
             let terms = inputs.list_scalars().into_iter().zip(&self.input_weights);
-            let logarithm = terms.fold(partial.c_offset, |logarithm, (input, weight)| logarithm - input * weight);
+            let logarithm = terms
+                .fold(partial.c_offset - self.constant_term, |logarithm, (input, weight)| logarithm - input * weight);
             version_inverse.map_or(logarithm, |inverse| logarithm * inverse)
         };
         let c_points = self.g1_table.multiply_all(&statements.iter().map(solve_logarithm).collect::<Vec<_>>());

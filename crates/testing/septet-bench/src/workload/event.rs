@@ -37,14 +37,14 @@ pub enum Action {
     ReplaceKeys { bank: BankId, approving_banks: Vec<BankId> },
     /// Gives `bank` to a new operator with an empty disk. The old keys then run as a Byzantine bank.
     ReplaceBank { bank: BankId, approving_banks: Vec<BankId> },
-    /// Sends SIGKILL to every process of `banks`.
-    Kill { banks: Vec<BankId> },
-    /// Starts every process of `banks`.
-    Restart { banks: Vec<BankId> },
-    /// Sends SIGSTOP to every process of `banks`.
-    Pause { banks: Vec<BankId> },
-    /// Sends SIGCONT to every process of `banks`.
-    Resume { banks: Vec<BankId> },
+    /// Sends SIGKILL.
+    Kill(Processes),
+    /// Starts the processes that are not running.
+    Restart(Processes),
+    /// Sends SIGSTOP.
+    Pause(Processes),
+    /// Sends SIGCONT.
+    Resume(Processes),
     /// Deletes the ledger data of killed banks.
     Wipe { banks: Vec<BankId> },
     /// Drops traffic between banks of different groups.
@@ -53,6 +53,36 @@ pub enum Action {
     Heal {},
     /// Makes `banks` corrupt `fraction` of their decryption shares.
     SendBadShares { banks: Vec<BankId>, fraction: f64 },
+}
+
+/// Every process of `banks`, and the relays and mailbox hosts with these numbers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Processes {
+    pub banks: Vec<BankId>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<u8>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<u8>,
+}
+
+impl Processes {
+    /// The numbers of the relays, and those of the hosts.
+    pub const SERVICE_NUMBERS: [u8; 2] = [1, 2];
+
+    /// Returns all processes of a network.
+    pub fn select_all() -> Self {
+        Self { banks: BankId::ALL.into(), relays: Self::SERVICE_NUMBERS.into(), hosts: Self::SERVICE_NUMBERS.into() }
+    }
+
+    fn validate(&self) -> Result<()> {
+        for (name, numbers) in [("relays", &self.relays), ("hosts", &self.hosts)] {
+            let is_valid = numbers.iter().all(|number| Self::SERVICE_NUMBERS.contains(number));
+            ensure!(is_valid, "{name} is {numbers:?}, expected numbers among {:?}", Self::SERVICE_NUMBERS);
+        }
+        ensure!(*self != Self::default(), "banks, relays and hosts are all empty");
+        if self.banks.is_empty() { Ok(()) } else { check_banks("banks", &self.banks) }
+    }
 }
 
 impl Action {
@@ -113,9 +143,10 @@ impl Event {
                 ensure!(!is_repeated, "an earlier event replaces bank {bank} or its keys");
                 Ok(())
             }
-            Action::Kill { banks } | Action::Restart { banks } | Action::Pause { banks } | Action::Resume { banks } => {
-                check_banks("banks", banks)
-            }
+            Action::Kill(processes)
+            | Action::Restart(processes)
+            | Action::Pause(processes)
+            | Action::Resume(processes) => processes.validate(),
             Action::Wipe { banks } => {
                 for bank in banks {
                     ensure!(self.is_killed(workload, bank), "bank {bank} is running; wipe needs an earlier kill");
@@ -141,8 +172,8 @@ impl Event {
 
     fn is_killed(&self, workload: &Workload, bank: &BankId) -> bool {
         self.list_earlier_actions(workload).fold(false, |is_killed, action| match action {
-            Action::Kill { banks } if banks.contains(bank) => true,
-            Action::Restart { banks } if banks.contains(bank) => false,
+            Action::Kill(processes) if processes.banks.contains(bank) => true,
+            Action::Restart(processes) if processes.banks.contains(bank) => false,
             _ => is_killed,
         })
     }

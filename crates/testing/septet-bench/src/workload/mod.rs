@@ -8,7 +8,7 @@ mod traffic;
 mod wallets;
 
 pub use archive::ArchivePolicy;
-pub use event::{Action, Event};
+pub use event::{Action, Event, Processes};
 pub use impairment::Impairment;
 pub use schedule::{Companions, Ranking, ScheduledPayment};
 pub use traffic::{Arrival, Phase, Traffic};
@@ -129,7 +129,12 @@ impl Workload {
         Duration::from_secs_f64(entry_ms.unwrap_or(self.round_trip_ms) / 1e3)
     }
 
-    /// Returns the round-trip time between a simulated wallet and any bank.
+    /// Returns the round-trip time between a relay or a host and any worker or host.
+    pub fn get_service_round_trip(&self) -> Duration {
+        Duration::from_secs_f64(self.round_trip_ms / 1e3)
+    }
+
+    /// Returns the round-trip time between a simulated wallet and any server.
     pub fn get_wallet_round_trip(&self) -> Duration {
         Duration::from_secs_f64(self.wallet_round_trip_ms / 1e3)
     }
@@ -255,6 +260,9 @@ pub(crate) mod tests {
         for (event, expected) in [
             ("at_s = 1\naction = 'kill'\nbanks = [8]", "bank number is 8"),
             ("at_s = 1\naction = 'kill'\nbanks = [1, 1]", "bank 1 twice"),
+            ("at_s = 1\naction = 'pause'\nhosts = [3]", "hosts is [3]"),
+            ("at_s = 1\naction = 'kill'", "banks, relays and hosts are all empty"),
+            ("at_s = 1\naction = 'kill'\nrelay = [1]", "unknown field `relay`"),
             ("at_s = 1\naction = 'heal'\nbanks = [1]", "unknown field `banks`"),
             ("at_s = 21\naction = 'heal'", "at_s is 21, expected 0 to 20"),
             ("at_s = 1\naction = 'wipe'\nbanks = [3]", "bank 3 is running"),

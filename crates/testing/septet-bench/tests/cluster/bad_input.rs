@@ -3,10 +3,11 @@
 use anyhow::ensure;
 use futures::future::{join_all, select_all};
 use septet_api::{ErrorCode, decode_response, endpoint};
-use septet_bench::retry::retry_until;
+use septet_bench::{retry::retry_until, simulator::AccountPayment};
 use septet_crypto::{Amount, BankId, Digest, Scalar, encode};
 use septet_ledger::{
-    BankAction, CommitCertificate, Deposit, Operation, Payment, Role, Sequence, SignedAction, view::GetWalletOperation,
+    BankAction, CommitCertificate, Deposit, Operation, ProvenBody, ProvenOperation, Role, Sequence, SignedAction,
+    view::GetWalletOperation,
 };
 
 use crate::{
@@ -27,7 +28,10 @@ pub async fn post_payment(run: &TestRun, bank: BankId, body: Vec<u8>) -> Result<
     };
     let certificate = retry_until(create_deadline(), post).await.unwrap()?;
     certificate
-        .verify(&run.generator.client.get_committees(), &Payment::from_bytes(&body).unwrap().body.compute_hash())
+        .verify(
+            &run.generator.client.get_committees(),
+            &ProvenOperation::from_bytes(&body).unwrap().get_operation().compute_hash(),
+        )
         .unwrap();
     Ok(certificate.entry.sequence)
 }
@@ -37,9 +41,9 @@ fn create_http_client() -> reqwest::Client {
 }
 
 /// Returns a valid payment whose anchor each of `banks` has.
-pub async fn create_payment(run: &TestRun, banks: &[BankId]) -> Payment {
+pub async fn create_payment(run: &TestRun, banks: &[BankId]) -> AccountPayment {
     let payment = run.generator.complete_draft(&run.generator.draft_payment(1, 2, Amount(3)));
-    wait_for_block_time(run, banks, payment.body.anchor_time_ms).await;
+    wait_for_block_time(run, banks, payment.body.header.anchor_time_ms).await;
     payment
 }
 
@@ -55,7 +59,7 @@ pub async fn wait_for_block_time(run: &TestRun, banks: &[BankId], time_ms: u64) 
 }
 
 /// Returns the encoding of `payment` with `field` overwritten by `replacement`.
-fn replace_field(payment: &Payment, field: &impl borsh::BorshSerialize, replacement: &[u8]) -> Vec<u8> {
+fn replace_field(payment: &AccountPayment, field: &impl borsh::BorshSerialize, replacement: &[u8]) -> Vec<u8> {
     let mut bytes = payment.to_bytes();
     let offset = memchr::memmem::find(&bytes, &encode(field)).unwrap();
     bytes[offset..][..replacement.len()].copy_from_slice(replacement);
@@ -63,17 +67,17 @@ fn replace_field(payment: &Payment, field: &impl borsh::BorshSerialize, replacem
 }
 
 /// Negates the compressed proof points at `offsets`. Negating both A (0) and B (48) keeps a proof valid.
-pub fn negate_proof_points(payment: &Payment, offsets: &[usize]) -> Payment {
+pub fn negate_proof_points(payment: &AccountPayment, offsets: &[usize]) -> AccountPayment {
     let mut payment = payment.clone();
     offsets.iter().for_each(|&offset| payment.proof.0[offset] ^= 0x20);
     payment
 }
 
-fn list_bad_inputs(payment: &Payment) -> Vec<(&'static str, Vec<u8>, ErrorCode)> {
+fn list_bad_inputs(payment: &AccountPayment) -> Vec<(&'static str, Vec<u8>, ErrorCode)> {
     use ErrorCode::{InvalidProof, MalformedPayment, RequestTooLarge, StaleFreezeRoot, UnknownAnchor, WrongLedger};
     let (bytes, body) = (payment.to_bytes(), &payment.body);
     let replace_point = |u: Scalar, v: Scalar| {
-        replace_field(payment, &body.escrow.ephemeral_key, &[u.to_bytes_le(), v.to_bytes_le()].concat())
+        replace_field(payment, &body.transition.ephemeral_key, &[u.to_bytes_le(), v.to_bytes_le()].concat())
     };
     let replace_proof_point = |flags: u8| replace_field(payment, &payment.proof, &[&[flags][..], &[0; 47]].concat());
     vec![
@@ -82,11 +86,11 @@ fn list_bad_inputs(payment: &Payment) -> Vec<(&'static str, Vec<u8>, ErrorCode)>
         ("truncated", bytes[..bytes.len() - 1].to_vec(), MalformedPayment),
         ("other version", [&[2], &bytes[1..]].concat(), MalformedPayment),
         ("trailing byte", [&bytes[..], &[0]].concat(), MalformedPayment),
-        ("payment as an account operation", [&[4], &bytes[1..]].concat(), MalformedPayment),
-        ("payment as a sweep", [&[5], &bytes[1..]].concat(), MalformedPayment),
-        ("one byte above the limit", vec![1; septet_ledger::ProvenOperation::MAX_WIRE_SIZE + 1], RequestTooLarge),
+        ("account operation as a payment", [&[1], &bytes[1..]].concat(), MalformedPayment),
+        ("account operation as a sweep", [&[5], &bytes[1..]].concat(), MalformedPayment),
+        ("one byte above the limit", vec![1; ProvenOperation::MAX_WIRE_SIZE + 1], RequestTooLarge),
         ("16 payments", bytes.repeat(16), RequestTooLarge),
-        ("maximum values", [&[1][..], &[0xff; Payment::WIRE_SIZE - 1]].concat(), MalformedPayment),
+        ("maximum values", [&bytes[..1], &vec![0xff; bytes.len() - 1]].concat(), MalformedPayment),
         ("identity escrow point", replace_point(0.into(), 1.into()), MalformedPayment),
         ("escrow point of order 2", replace_point(0.into(), -Scalar::from(1)), MalformedPayment),
         ("escrow point off the curve", replace_point(2.into(), 3.into()), MalformedPayment),
@@ -94,9 +98,13 @@ fn list_bad_inputs(payment: &Payment) -> Vec<(&'static str, Vec<u8>, ErrorCode)>
         ("proof point of order 3", replace_proof_point(0x80), InvalidProof),
         ("undecodable proof", replace_field(payment, &payment.proof, &[0xff; 192]), InvalidProof),
         ("false proof", negate_proof_points(payment, &[0]).to_bytes(), InvalidProof),
-        ("other ledger", replace_field(payment, &body.ledger_id, &[1; 32]), WrongLedger),
-        ("other anchor", replace_field(payment, &body.anchor, &[1; 32]), UnknownAnchor),
-        ("other freeze root", replace_field(payment, &body.freeze_root, &[1; 32]), StaleFreezeRoot),
+        ("other ledger", replace_field(payment, &body.header.ledger_id, &[1; 32]), WrongLedger),
+        ("other anchor", replace_field(payment, &body.header.anchor, &[1; 32]), UnknownAnchor),
+        (
+            "other freeze root",
+            replace_field(payment, &ProvenBody::Account(body).get_context().freeze_root.unwrap(), &[1; 32]),
+            StaleFreezeRoot,
+        ),
     ]
 }
 
@@ -150,7 +158,7 @@ async fn rejects_noncanonical_nullifier() {
         let sum = value.iter().zip((-Scalar::from(1)).to_bytes_le()).map(add_bytes).collect();
         (carry == 0).then_some(sum)
     };
-    let nullifier = payment.body.nullifiers[0];
+    let nullifier = payment.body.transition.state_nullifier;
     for value in [encode(&nullifier), vec![0; 32]] {
         for alias in std::iter::successors(Some(add_modulus(&value).unwrap()), add_modulus) {
             let result = post_payment(&run, BANKS[0], replace_field(&payment, &nullifier, &alias)).await;
@@ -163,7 +171,7 @@ async fn rejects_noncanonical_nullifier() {
 async fn commits_rerandomized_payment_once() {
     let run = start_run(create_workload(1, 0, &[])).await;
     let payment = create_payment(&run, &BANKS).await;
-    let body_offsets: Vec<_> = (1..Payment::WIRE_SIZE - payment.proof.0.len()).collect();
+    let body_offsets: Vec<_> = (1..payment.to_bytes().len() - payment.proof.0.len()).collect();
     for offsets in body_offsets.chunks(128) {
         let check_offset = async |&offset: &usize| {
             let mut bytes = payment.to_bytes();
@@ -213,7 +221,7 @@ async fn rejects_duplicate_nullifier() {
         let mut draft = run.generator.draft_payment(1, 2, Amount(3));
         input_indexes.iter().for_each(|&index| draft.nullifiers[index] = nullifier);
         let payment = run.generator.complete_draft(&draft);
-        wait_for_block_time(&run, &[bank], payment.body.anchor_time_ms).await;
+        wait_for_block_time(&run, &[bank], payment.body.header.anchor_time_ms).await;
         post_payment(&run, bank, payment.to_bytes()).await
     };
     assert_eq!(spend_nullifier(BANKS[0], &[0, 1]).await, Err(ErrorCode::DuplicateNullifier));
@@ -247,12 +255,16 @@ async fn sustains_throughput_with_invalid_proofs() {
     let mut double_spend = run.generator.draft_payment(1, 3, Amount(3));
     double_spend.nullifiers[0] = draft.nullifiers[1];
     let double_spend = run.generator.complete_draft(&double_spend);
+    let mut repetition = run.generator.draft_payment(1, 3, Amount(3));
+    repetition.id_nullifier = draft.id_nullifier;
+    let repetition = run.generator.complete_draft(&repetition);
     let metric_name = "septet_worker_verified_proofs_total";
     let count_verified_proofs =
         async || sum_metric(&run, &BANKS[..1], Role::Worker, metric_name, "wallet").await.unwrap();
     let expected_count = count_verified_proofs().await;
     assert!(expected_count > 0);
     assert_eq!(post_payment(&run, BANKS[0], double_spend.to_bytes()).await, Err(ErrorCode::SpentNullifier));
+    assert_eq!(post_payment(&run, BANKS[0], repetition.to_bytes()).await, Err(ErrorCode::RepeatedId));
     assert!(post_payment(&run, BANKS[0], payment.to_bytes()).await.is_ok());
     assert_eq!(count_verified_proofs().await, expected_count);
 

@@ -4,16 +4,16 @@ use anyhow::Context as _;
 use blstrs::{G1Affine, G1Projective};
 use group::Group as _;
 use septet_api::ErrorCode;
-use septet_bench::retry::retry_until;
+use septet_bench::{retry::retry_until, simulator::AccountPayment};
 use septet_crypto::{AccountId, Amount, BankId, Digest, Scalar, decode};
 use septet_ledger::{
-    Approvable as _, Approved, CaseReference, MAX_FREEZE_ACCOUNTS, Operation, Order, OrderAction, Payment, Rejection,
-    Role,
+    Approvable as _, Approved, CaseReference, MAX_FREEZE_ACCOUNTS, Operation, Order, OrderAction, Rejection, Role,
     batch::{Batch, BatchBuilder, BatchError, BatchKind},
     execution::Outcome,
-    view::{FindPayment, NullifierStatus},
+    view::{FindPayment, GetMonthSchedule, NullifierStatus},
 };
 use septet_messages::worker::{WorkerRequest, WorkerResponse};
+use septet_process::BankConnection;
 use septet_proof::Proof;
 use septet_worker::BatchEvidence;
 use serde_json::Value;
@@ -40,13 +40,13 @@ fn create_freeze(run: &TestRun, accounts: impl IntoIterator<Item = AccountId>) -
     Operation::Order(Approved { approvals: BANKS[..5].iter().map(approve).collect(), content })
 }
 
-async fn is_committed(run: &TestRun, bank: BankId, payment: &Payment) -> anyhow::Result<bool> {
-    let status = run.generator.client.send_query(bank, &FindPayment(payment.body.nullifiers[0])).await?;
+async fn is_committed(run: &TestRun, bank: BankId, payment: &AccountPayment) -> anyhow::Result<bool> {
+    let status = run.generator.client.send_query(bank, &FindPayment(payment.body.transition.state_nullifier)).await?;
     Ok(matches!(status, NullifierStatus::Spent(_)))
 }
 
 /// Moves the proof's `A` out of G1, and keeps its component in G1.
-fn add_torsion_point(payment: &Payment) -> Payment {
+fn add_torsion_point(payment: &AccountPayment) -> AccountPayment {
     let decode_point = |bytes: &[u8]| Option::from(G1Affine::from_compressed_unchecked(bytes.try_into().unwrap()));
     let point: G1Affine = (1..).find_map(|x| decode_point(&[&[0x80][..], &[0; 46], &[x]].concat())).unwrap();
     // The library's scalar multiplication is correct only inside G1.
@@ -71,7 +71,14 @@ fn run_audit(run: &TestRun, bank: BankId, arguments: &str) -> Value {
 async fn keeps_invalid_batch_as_evidence_and_frames_no_bank() {
     let run = start_run(create_workload(1, 0, &[])).await;
     let (sender, payment) = (MockWorker::start(&run, BANKS[6]).await, create_payment(&run, &BANKS).await);
-    let status = run.generator.client.get_status(BANKS[0]).await.unwrap();
+    let bank = run.devnet.banks[0].clone();
+    let fetch_schedule = move || {
+        BankConnection::run(&bank, Role::Console, async |connection| {
+            Ok(connection.validator.run_query(GetMonthSchedule, std::time::Duration::from_secs(120)).await?)
+        })
+    };
+    let schedule = tokio::task::spawn_blocking(fetch_schedule).await.unwrap().unwrap();
+    let status = schedule.status.clone();
     let list_batches =
         |bank| run_audit(&run, bank, "invalid-batches --directory . --output-directory out")["batches"].take();
     let verify_file = |bank, file: &str| run_audit(&run, bank, &format!("batch {file} --genesis genesis.json"));
@@ -89,7 +96,7 @@ async fn keeps_invalid_batch_as_evidence_and_frames_no_bank() {
     assert_eq!(sender.send_batch(BANKS[0], &foreign_batch).await, WorkerResponse::Forbidden);
     assert_eq!(list_batches(BANKS[0]), serde_json::json!([]));
     let mut altered_status = status.clone();
-    altered_status.parameters.escrow_key = Some(payment.body.escrow.ephemeral_key);
+    altered_status.parameters.escrow_key = Some(payment.body.transition.ephemeral_key);
     for (status, batch, expected) in [
         (&status, valid_batch.clone(), "the batch is valid"),
         (&altered_status, valid_batch, "not certified"),
@@ -97,23 +104,30 @@ async fn keeps_invalid_batch_as_evidence_and_frames_no_bank() {
         (&status, foreign_batch, "signature is invalid"),
     ] {
         let path = run.devnet.get_bank(BANKS[0]).path.join("false.batch");
-        std::fs::write(path, BatchEvidence { status: status.clone(), batch, month_schedule: None }.to_bytes()).unwrap();
+        std::fs::write(
+            path,
+            BatchEvidence { status: status.clone(), batch, month_schedule: Some(schedule.clone()) }.to_bytes(),
+        )
+        .unwrap();
         let error = &verify_file(BANKS[0], "false.batch")["error"];
         assert!(error["code"] == "invalid_evidence" && error.to_string().contains(expected), "{error}");
     }
 
     // Release 0.1.0 signed a batch with its origin's acknowledgement.
     let verify_acknowledged = |batch: Batch| {
-        let signature = batch.header.sign_acknowledgement(&payment.body.ledger_id, &sender.config.signing_key);
-        let evidence =
-            BatchEvidence { status: status.clone(), batch: Batch { signature, ..batch }, month_schedule: None };
+        let signature = batch.header.sign_acknowledgement(&payment.body.header.ledger_id, &sender.config.signing_key);
+        let evidence = BatchEvidence {
+            status: status.clone(),
+            batch: Batch { signature, ..batch },
+            month_schedule: Some(schedule.clone()),
+        };
         evidence.verify(&run.devnet.banks[0].committees, &mut rand::rng()).ok()
     };
     assert_eq!(verify_acknowledged(sender.seal_payment(&payment)), None);
     assert_eq!(verify_acknowledged(invalid_batch.clone()), Some(BatchError::InvalidProof));
     assert_eq!(verify_acknowledged(sender.seal_payment(&add_torsion_point(&payment))), Some(BatchError::InvalidProof));
 
-    let (operation, invalid_proof) = (Operation::Payment(payment.body.clone()), invalid_batch.proofs[0]);
+    let (operation, invalid_proof) = (Operation::Account(payment.body.clone().into()), invalid_batch.proofs[0]);
     let seal_without_proof = |kind| sender.seal_batch(BatchBuilder::new(kind).add_operation(&operation, None));
     let cases = [
         (invalid_batch, BatchError::InvalidProof),
@@ -180,7 +194,8 @@ async fn fetches_batch_from_another_bank() {
     for (sender, signer) in [(&sender, &signer), (&signer, &sender)].repeat(8) {
         let payment = create_payment(&run, &[]).await;
         let mut certificate = sender.collect_acknowledgements(&sender.seal_payment(&payment), &BANKS[..3]).await;
-        let signature = certificate.header.sign_acknowledgement(&payment.body.ledger_id, &signer.config.signing_key);
+        let signature =
+            certificate.header.sign_acknowledgement(&payment.body.header.ledger_id, &signer.config.signing_key);
         certificate.acknowledgements.0.insert(signer.config.bank, signature);
         sender.submit_certificate(&certificate).await;
         for &bank in &BANKS[..5] {

@@ -19,11 +19,13 @@ use tokio::{
     time::{Instant, sleep},
 };
 
+/// That of the account circuit in the genesis.
+const OLD_VERSION: u8 = 2;
 /// Follows the versions in the genesis.
 const NEW_VERSION: u8 = 4;
 const OPENING: ResolutionAction =
-    ResolutionAction::OpenCeremony { circuit_version: NEW_VERSION, circuit_hash: Circuit::FIRST.hash };
-const RETIREMENT: ResolutionAction = ResolutionAction::RetireCircuit { circuit_version: 1 };
+    ResolutionAction::OpenCeremony { circuit_version: NEW_VERSION, circuit_hash: Circuit::ACCOUNT.hash };
+const RETIREMENT: ResolutionAction = ResolutionAction::RetireCircuit { circuit_version: OLD_VERSION };
 const TURN_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// Commits `action` with the approvals of banks 1 to 5.
@@ -59,7 +61,7 @@ async fn pay_with_real_wallets(run: &TestRun) {
 async fn replaces_the_circuit_while_two_banks_are_down() {
     let run = start_run(create_workload(6, 100, &[])).await;
     let (circuit, key_bytes) =
-        CircuitParameters::encode_proving_key(&generate_proving_key(Circuit::FIRST, NEW_VERSION));
+        CircuitParameters::encode_proving_key(&generate_proving_key(Circuit::ACCOUNT, NEW_VERSION));
     for bank in &run.devnet.banks[..3] {
         files::write_public_file(&bank.get_proving_key_path(&circuit.proving_key_hash), &key_bytes).unwrap();
     }
@@ -80,12 +82,16 @@ async fn replaces_the_circuit_while_two_banks_are_down() {
     };
     tokio::join!(Box::pin(run.execute()), replace_circuit).0.unwrap();
 
-    wait_for_versions(&run, &BANKS, &[2, 3, NEW_VERSION]).await;
-    run.generator.drafter.retire_circuit(1);
-    let double_spend = run.generator.complete_draft(&drafts[0]);
+    wait_for_versions(&run, &BANKS, &[1, 3, NEW_VERSION]).await;
+    run.generator.view.wait_for_other_circuit(OLD_VERSION).await;
+    let repetition = run.generator.complete_draft(&drafts[0]);
+    let mut conflicting_draft = run.generator.draft_payment(1, 3, Amount(4));
+    conflicting_draft.nullifiers = drafts[0].nullifiers;
+    let double_spend = run.generator.complete_draft(&conflicting_draft);
     for (draft, payment, expected) in [
         (&drafts[0], &committed, certified),
-        (&drafts[0], &double_spend, Response::Rejected("spent_nullifier".into())),
+        (&drafts[0], &repetition, Response::Rejected("repeated_id".into())),
+        (&conflicting_draft, &double_spend, Response::Rejected("spent_nullifier".into())),
         (&drafts[1], &withheld, Response::Rejected("retired_circuit".into())),
     ] {
         for bank in BANKS {
@@ -110,7 +116,7 @@ fn run_honest_participant(bank: &BankDirectory) -> anyhow::Result<Vec<String>> {
     })
 }
 
-/// Nobody knows the new trapdoor, so the simulated load stays on version 1 and ends before the retirement.
+/// Nobody knows the new trapdoor, so the simulated load stays on the old version and ends before the retirement.
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "the full-size ceremony takes about 30 core-minutes"]
 async fn runs_a_ceremony_under_load_while_one_bank_cheats_and_one_is_silent() {
@@ -135,7 +141,7 @@ async fn runs_a_ceremony_under_load_while_one_bank_cheats_and_one_is_silent() {
     tokio::join!(Box::pin(run.execute()), run_ceremony).0.unwrap();
 
     commit_action(&run, RETIREMENT).await;
-    wait_for_versions(&run, &BANKS, &[2, 3, NEW_VERSION]).await;
+    wait_for_versions(&run, &BANKS, &[1, 3, NEW_VERSION]).await;
     pay_with_real_wallets(&run).await;
     run.check_history().await;
 }

@@ -52,6 +52,7 @@ async fn drives_prepared_banks_from_two_generators_with_both_proof_sources() {
         let report: serde_json::Value = septet_config::files::read_json(&path.join("report.json")).unwrap();
         assert_eq!([&report["simulated_proof_count"], &report["deadline_miss_count"]], [expected_simulated, 0]);
         assert!(report["acknowledged_count"].as_u64().unwrap() > expected);
+        assert!(["relay", "mailbox"].iter().all(|role| report["resources"][role]["peak_memory_bytes"].is_u64()));
         assert_eq!(report["status_queries"]["answered"], 100);
     }
 

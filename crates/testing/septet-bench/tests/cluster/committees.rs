@@ -112,6 +112,10 @@ async fn follows_new_rules_keys_and_operators() {
     let run = start_run(workload).await;
     Box::pin(run.execute()).await.unwrap();
     assert_eq!(run.generator.client.get_committees().get_newest().get_epoch(), CommitteeEpoch(2));
+    tokio::time::timeout_at(crate::harness::create_deadline(), run.generator.view.wait_for_other_circuit(1))
+        .await
+        .unwrap();
+    run.generator.settle_draft(run.generator.draft_payment(1, 2, septet_crypto::Amount(3)), BANKS[0]).await;
 
     let current = BANKS.map(|bank| open_current_operator(&run.devnet.path, bank).unwrap());
     let replaced = run.devnet.banks[2].clone();

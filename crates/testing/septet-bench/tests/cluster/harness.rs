@@ -9,11 +9,11 @@ use septet_bench::{
     report::Report,
     retry::retry_until,
     run::{Run, RunOptions},
-    simulator::Draft,
+    simulator::{AccountPayment, Draft},
     workload::Workload,
 };
 use septet_crypto::BankId;
-use septet_ledger::Payment;
+use septet_ledger::ProvenBody;
 use std::{ops::Deref, sync::LazyLock, time::Duration};
 use tokio::{
     sync::{Semaphore, SemaphorePermit},
@@ -112,13 +112,16 @@ impl TestRun {
         &self,
         kind: PaymentKind,
         draft: &Draft,
-        payment: &Payment,
+        payment: &AccountPayment,
         bank: BankId,
     ) -> Response {
-        let wait_for_result = async || match self.generator.client.submit_payment(bank, payment.into()).await {
-            response @ (Response::Refused(_) | Response::Disconnected) => anyhow::bail!("bank {bank}: {response:?}"),
-            response => Ok(response),
-        };
+        let wait_for_result =
+            async || match self.generator.client.submit_payment(bank, (&payment.to_operation()).into()).await {
+                response @ (Response::Refused(_) | Response::Disconnected) => {
+                    anyhow::bail!("bank {bank}: {response:?}")
+                }
+                response => Ok(response),
+            };
         let sent_us = self.get_clock().read_us();
         let response = retry_until(create_deadline(), wait_for_result).await.unwrap();
         let mut submission = Submission::new(Some(bank), payment.body.compute_hash(), sent_us);
@@ -127,7 +130,12 @@ impl TestRun {
         match records.iter_mut().rfind(|record| record.submissions[0].body_hash == submission.body_hash) {
             Some(record) => record.submissions.push(submission),
             None => {
-                let record = PaymentRecord::new(kind, ProofSource::Simulated, draft.plaintext, &payment.body);
+                let record = PaymentRecord::new(
+                    kind,
+                    ProofSource::Simulated,
+                    draft.plaintext,
+                    ProvenBody::Account(&payment.body),
+                );
                 records.push(PaymentRecord { arrival_us: sent_us, submissions: vec![submission], ..record });
             }
         }

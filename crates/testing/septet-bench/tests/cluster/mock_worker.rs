@@ -4,10 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context as _, ensure};
 use commonware_runtime::{Runner as _, Supervisor as _, tokio as runtime};
+use septet_bench::simulator::AccountPayment;
 use septet_bench::{banks::successors::open_current_operator, retry::retry_until};
 use septet_crypto::BankId;
 use septet_ledger::{
-    CommitCertificate, Operation, Payment,
+    CommitCertificate, Operation,
     batch::{Batch, BatchBuilder, BatchCertificate, BatchKind},
     execution::Outcome,
 };
@@ -105,8 +106,8 @@ impl MockWorker {
         )
     }
 
-    pub fn seal_payment(&self, payment: &Payment) -> Batch {
-        let operation = Operation::Payment(payment.body.clone());
+    pub fn seal_payment(&self, payment: &AccountPayment) -> Batch {
+        let operation = Operation::Account(payment.body.clone().into());
         self.seal_batch(BatchBuilder::new(BatchKind::Payments).add_operation(&operation, Some(payment.proof)))
     }
 

@@ -55,7 +55,9 @@ async fn sequences_no_real_payment_after_the_cutoff_while_a_bank_lags() {
         };
         let submit = async {
             let _ = timeout(delay, cutoff_reached.notified()).await;
-            run.generator.submit_to_banks(transfer.create_record(PaymentKind::Frozen, &payment), &payment, &BANKS).await
+            run.generator
+                .submit_to_banks(transfer.create_record(PaymentKind::Frozen, &payment), &payment.clone().into(), &BANKS)
+                .await
         };
         let responses = tokio::join!(submit, freeze).0;
         let cutoff = order.sequences[&BANKS[4]];

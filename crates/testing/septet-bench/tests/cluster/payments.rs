@@ -1,7 +1,10 @@
 //! Valid, repeated, conflicting and invalid payments.
 
 use crate::harness::{BANKS, create_workload, format_workload, run_workload, start_run};
-use septet_bench::history::{PaymentKind, Response};
+use septet_bench::{
+    history::{PaymentKind, Response},
+    workload::Workload,
+};
 use septet_crypto::Amount;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -10,7 +13,9 @@ async fn commits_one_payment_of_each_conflicting_pair() {
     let report = run_workload(format_workload(3, 100, traffic).parse().unwrap()).await;
     assert!(report.real_proof_count >= 3);
     assert_eq!(report.expected_rejections["double_spend"], report.simulated_proof_count as u64);
-    assert!(report.responses["spent_nullifier"] >= report.simulated_proof_count as u64);
+    assert!(
+        report.responses["spent_nullifier"] + report.responses["repeated_id"] >= report.simulated_proof_count as u64
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -27,13 +32,13 @@ async fn returns_the_certificate_of_a_committed_payment_at_every_bank() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn settles_every_payment_through_relays_while_one_is_killed() {
-    let run = start_run(format!("uses_relays = true\n{}", format_workload(4, 100, "")).parse().unwrap()).await;
-    let kill_relay = async {
-        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
-        run.local_banks.as_ref().unwrap().services.lock().kill_services(|service| service.name == "relay-1");
-    };
-    tokio::join!(Box::pin(run.execute()), kill_relay).0.unwrap();
-    let report = run.check_history().await;
+async fn settles_every_payment_through_relays_while_each_fails_in_turn() {
+    let events = [
+        "at_s = 1, action = 'kill', relays = [1], hosts = [1]",
+        "at_s = 2, action = 'restart', relays = [1], hosts = [1]",
+        "at_s = 3, action = 'pause', relays = [2], hosts = [2]",
+    ];
+    let workload = Workload { uses_relays: true, round_trip_ms: 10.0, ..create_workload(5, 100, &events) };
+    let report = run_workload(workload).await;
     assert!(report.measurements.resources["relay"].cpu_ms > 0);
 }
