@@ -2,6 +2,7 @@
 
 mod accounts;
 mod consortium;
+pub mod memory_bank;
 mod operations;
 mod replacement;
 mod test_ledger;

@@ -65,11 +65,15 @@ pub trait TestLedger {
     }
 
     fn encrypt_identity(&self, account_index: u64) -> IdentityCiphertext {
+        self.encrypt_identity_of(derive_account(account_index))
+    }
+
+    fn encrypt_identity_of(&self, account_id: AccountId) -> IdentityCiphertext {
         let (escrow_key, ledger_id) =
             (self.get_state().parameters.escrow_key.unwrap(), self.get_genesis().get_ledger_id());
         let (record, mut rng) =
             (IdentityRecord::default(), rand_chacha::ChaCha20Rng::seed_from_u64(self.get_state().checkpoint.height.0));
-        IdentityCiphertext::encrypt(&record, &escrow_key, ledger_id, derive_account(account_index), &mut rng).unwrap()
+        IdentityCiphertext::encrypt(&record, &escrow_key, ledger_id, account_id, &mut rng).unwrap()
     }
 
     fn create_registration(&self, account_index: u64) -> Operation {

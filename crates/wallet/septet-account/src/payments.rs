@@ -72,6 +72,7 @@ pub(crate) struct Payments {
     pub unrecorded_aliases: BTreeSet<PaymentId>,
     /// The sum of the payments without a failure.
     total: u128,
+    named_count: usize,
     next_command_number: u64,
 }
 
@@ -97,7 +98,7 @@ impl Payments {
     }
 
     pub fn has_named_payment(&self) -> bool {
-        self.pending.values().any(|payment| payment.call.is_named)
+        self.named_count > 0
     }
 
     /// Lists the pending payments that have `key`.
@@ -135,6 +136,7 @@ impl Payments {
         self.next_command_number = self.next_command_number.max(payment.order.0 + 1);
         self.total += payment.failure.map_or(amount.into(), |_| 0);
         self.keys.extend(payment.list_keys().map(|key| (key, id)));
+        self.named_count += usize::from(payment.call.is_named);
         self.pending.insert(id, payment);
         self.release_payment(id);
     }
@@ -349,6 +351,7 @@ impl Payments {
         let payment = self.pending.remove(&id)?;
         self.total -= payment.failure.map_or(payment.call.instruction.amount.into(), |_| 0);
         payment.list_keys().for_each(|key| _ = self.keys.remove(&(key, id)));
+        self.named_count -= usize::from(payment.call.is_named);
         step.delete_working(WorkingKey::Payment(id));
         Some(payment)
     }

@@ -4,8 +4,9 @@ mod accounts;
 mod ceremonies;
 mod freezes;
 mod keys;
-mod memory_bank;
 mod month_keys;
 mod orders;
 mod payments;
 mod rule_versions;
+
+use septet_fixtures::memory_bank;

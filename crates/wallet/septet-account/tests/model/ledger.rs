@@ -75,8 +75,7 @@ pub struct Ledger {
     spenders: HashMap<FieldElement, usize>,
     ephemeral_keys: HashMap<EscrowPoint, Digest>,
     month_keys: HashMap<Month, MonthKey>,
-    frontier: NoteFrontier,
-    levels: Vec<Vec<FieldElement>>,
+    tree: NoteTree,
     freeze_tree: Rc<FreezeTree>,
     /// The number of notes under each anchor, by its time and root.
     anchors: HashMap<(u64, NoteRoot), u64>,
@@ -84,6 +83,29 @@ pub struct Ledger {
     pub restarts: Vec<(RestartCutoff, u64)>,
     /// The time of each entry.
     entry_times_ms: Vec<u64>,
+}
+
+#[derive(Clone, Default)]
+pub struct NoteTree {
+    pub frontier: NoteFrontier,
+    levels: [Vec<FieldElement>; TILE_LEVEL_COUNT],
+}
+
+impl NoteTree {
+    pub fn append_leaves(&mut self, leaves: &[NoteCommitment]) {
+        for completed in self.frontier.append(leaves) {
+            self.levels[usize::from(completed.tile_level)].extend(completed.nodes);
+        }
+    }
+
+    pub fn compute_paths(&self, positions: &[u64]) -> Vec<NotePath> {
+        let (note_count, mut tree) = (self.frontier.note_count(), PartialNoteTree::default());
+        for tile in tree.find_missing_tiles(positions, note_count) {
+            let nodes = &self.levels[usize::from(tile.level)][tile.index as usize * TILE_WIDTH..];
+            tree.insert_tile(tile, nodes[..tile.width.into()].to_vec());
+        }
+        tree.compute_paths(positions, note_count).unwrap()
+    }
 }
 
 fn generate_point(seed: u64) -> EscrowPoint {
@@ -144,8 +166,7 @@ impl Ledger {
             spenders: HashMap::new(),
             ephemeral_keys: HashMap::new(),
             month_keys: HashMap::new(),
-            frontier: NoteFrontier::default(),
-            levels: vec![Vec::new(); TILE_LEVEL_COUNT],
+            tree: NoteTree::default(),
             freeze_tree: Rc::default(),
             anchors: HashMap::new(),
             restarts: Vec::new(),
@@ -158,7 +179,8 @@ impl Ledger {
         let Self { time_ms, statements, ephemeral_keys, mut anchors, mut restarts, .. } =
             std::mem::replace(self, earlier.clone());
         // The last three of the kept entries are above the highest block that a store has certified.
-        let (certain_count, note_count) = (self.entry_times_ms.len().saturating_sub(3), self.frontier.note_count());
+        let (certain_count, note_count) =
+            (self.entry_times_ms.len().saturating_sub(3), self.tree.frontier.note_count());
         let restart = RestartCutoff {
             number: restarts.len() as u32 + 1,
             first_uncertain_sequence: Sequence(certain_count as u64),
@@ -176,10 +198,8 @@ impl Ledger {
     }
 
     fn append_entry(&mut self, leaves: &[NoteCommitment]) -> (Sequence, u64) {
-        let position = self.frontier.note_count();
-        for completed in self.frontier.append(leaves) {
-            self.levels[usize::from(completed.tile_level)].extend(completed.nodes);
-        }
+        let position = self.tree.frontier.note_count();
+        self.tree.append_leaves(leaves);
         self.time_ms += 1;
         self.entry_times_ms.push(self.time_ms);
         (Sequence(self.entry_times_ms.len() as u64 - 1), position)
@@ -273,7 +293,7 @@ impl Ledger {
     pub fn read_output(&self, position: u64) -> Option<Delivery> {
         self.outputs.get(&position).copied().or_else(|| {
             let ciphertext = NoteCiphertext([0; NOTE_CIPHERTEXT_SIZE]);
-            let commitment = NoteCommitment(*self.levels[0].get(position as usize)?);
+            let commitment = NoteCommitment(*self.tree.levels[0].get(position as usize)?);
             let output = OutputNote { commitment, tag: NoteTag([0; 16]), ciphertext };
             Some(Delivery {
                 reference: PaymentReference::new(Sequence(0), &Digest::default()),
@@ -323,12 +343,8 @@ impl Ledger {
     }
 
     pub fn fetch_witness(&mut self, account: AccountId, positions: &[u64], is_sweep: bool) -> Witness {
-        let (note_count, mut tree) = (self.frontier.note_count(), PartialNoteTree::default());
-        for tile in tree.find_missing_tiles(positions, note_count) {
-            let nodes = &self.levels[usize::from(tile.level)][tile.index as usize * TILE_WIDTH..];
-            tree.insert_tile(tile, nodes[..tile.width.into()].to_vec());
-        }
-        let (month, root) = (Month((self.time_ms / MONTH_MS) as u16), self.frontier.compute_root());
+        let note_count = self.tree.frontier.note_count();
+        let (month, root) = (Month((self.time_ms / MONTH_MS) as u16), self.tree.frontier.compute_root());
         self.anchors.insert((self.time_ms, root), note_count);
         Witness {
             circuit_version: 2 + u8::from(is_sweep),
@@ -336,7 +352,7 @@ impl Ledger {
             anchor_expiry_ms: self.time_ms + ANCHOR_LIFETIME_MS,
             month,
             month_key: self.get_month_key(month),
-            paths: tree.compute_paths(positions, note_count).unwrap(),
+            paths: self.tree.compute_paths(positions),
             freeze_witness: self.get_freeze_witness(account),
         }
     }

@@ -1,6 +1,7 @@
 //! Runs wallets against a model of the ledger. `SEPTET_SEEDS=START..END` selects the seeds of the random runs.
 
 mod costs;
+mod executor;
 mod ids;
 mod ledger;
 mod random;

@@ -53,6 +53,15 @@ impl RecordReader for Disk {
 }
 
 impl Disk {
+    pub fn apply_changes(&mut self, changes: &[Change]) {
+        for Change { table, key, value } in changes.iter().cloned() {
+            match value {
+                Some(value) => self.records.insert((table, key), value),
+                None => self.records.remove(&(table, key)),
+            };
+        }
+    }
+
     pub fn list_values(&self, table: Table) -> impl Iterator<Item = &Vec<u8>> {
         self.records.iter().filter(move |((other, _), _)| *other == table).map(|(_, value)| value)
     }
@@ -298,12 +307,7 @@ impl World {
             wallet.counts.write_count += changes.len();
             let size = changes.iter().map(|change| change.key.len() + change.value.as_ref().map_or(0, Vec::len)).sum();
             wallet.max_write_size = wallet.max_write_size.max(size);
-            for Change { table, key, value } in changes.iter().cloned() {
-                match value {
-                    Some(value) => wallet.disk.records.insert((table, key), value),
-                    None => wallet.disk.records.remove(&(table, key)),
-                };
-            }
+            wallet.disk.apply_changes(changes);
             Ok(())
         });
         let Some((account, output)) = result.ok().filter(|_| !is_killed_after_save) else {

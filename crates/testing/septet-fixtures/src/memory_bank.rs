@@ -1,7 +1,7 @@
 //! One bank's executor, with its index and its blocks in memory.
 
-use septet_crypto::{decode, encode};
-use septet_fixtures::{TestLedger, create_genesis, create_initial_dealings};
+use crate::{TestLedger, create_genesis, create_initial_dealings};
+use septet_crypto::{Nullifier, decode, encode};
 use septet_ledger::{
     Genesis, GenesisContent, Operation, RuleVersion, Sequence,
     execution::{Block, BlockResult, Executor, IndexKey, LedgerState, OperationSource, Outcome, Verification},
@@ -40,6 +40,10 @@ impl MemoryBank {
         self.index.extend(result.keys.iter().copied());
         self.results.push(result.clone());
         result
+    }
+
+    pub fn find_spender(&self, nullifier: &Nullifier) -> Option<Sequence> {
+        self.index.get(&IndexKey::from_nullifier(nullifier)).copied()
     }
 
     /// Does what a store does at a restart: it replays the recorded blocks, and resumes from an encoded snapshot.
