@@ -34,19 +34,20 @@ shop commits many sales with one sync. Inputs, requests and events are plain enu
 | Is the proof saved? | No | A retry must first check for a freeze and a commit anyway. Proving again makes a restart, a timeout, a stale root and an expired anchor one case |
 | What do most rejections tell the core? | Nothing. It looks the attempt's nullifiers up | A rejection has no proof, and the lookup's certified answer covers every conflict |
 | How does a failure learn whether its id is paid? | By a scan of the chains | Looking up the id nullifiers of a refused payroll would let banks link its rows when it is paid later |
-| What does a snapshot hold? | The positions of the unabsorbed notes | Trusting its chain heads would skip the ids and absorbed positions before them, so an old receipt would be credited again |
+| What does a snapshot hold? | The positions of the unabsorbed notes, the payments whose position is unknown, and the open notices | Trusting its chain heads would skip the ids and absorbed positions before them, so an old receipt would be credited again |
 
 ## Records
 
 | Table | Content | Read |
 |---|---|---|
-| Working | Progress, each subaccount's latest state and submitted attempt, unabsorbed notes, pending payments, undelivered receipts | All of it, at the start |
-| Index | Paid ids, each used position with its note, and an undo record for each operation | By key |
-| History | Sent and received payments, in ledger order | By the driver, and after a restart of the ledger |
+| Working | Progress, each subaccount's latest state and submitted attempt, unabsorbed notes, pending and unacknowledged payments, notices, undelivered receipts | All of it, at the start |
+| Index | Paid ids by both keys and by group, requests by tag, each received sequence number, each used position with its note, and an undo record for each operation | By key |
+| History | Sent and received payments, in ledger order | By the driver, for a batch, and after a restart of the ledger |
+| Requests | Issued requests, by expiry | For lookups of their tags |
 
 ## Invariants
 
-1. **An attempt is saved in the step that first submits it.** From then until its state is spent, it gains no note, and its action changes only to one that pays nothing.
+1. **An attempt is saved in the step that first sends its notice or submits it.** From then until its state is spent, it gains no note, and its action changes only to one that pays nothing.
 2. **A payment belongs to one attempt.** It leaves that attempt only when the state is spent, the id is paid, or a lookup shows that all its anchors have expired.
 3. **A chain advances by one counter at a time.** An operation beyond a gap records its id at once, and stops all proofs until a scan has filled the gap.
 4. **A position is credited once and spent once, in either order.** A restore learns of the absorption first, and then reads the output for the history.
@@ -57,7 +58,7 @@ shop commits many sales with one sync. Inputs, requests and events are plain enu
 ## Behaviour
 
 **Delays.** An attempt starts a uniform time of up to 4.5 s after the later of two events: the wallet's last access, and the commit of its subaccount's previous operation. Time that has passed counts. A scan, an
-import, the opening and the command of a batch count as accesses, and the driver reports the others. The delay precedes the witness, so the anchor is fresh. Sweeps have none.
+import, the opening and the command of a batch count as accesses, and the driver reports the others. The delay precedes the witness, so the anchor is fresh. Sweeps have none, and none follows an absorption for a waiting payment.
 
 **Planning.** The poorest idle subaccount that can pay with the largest note does so. While many payments wait, the richest halves its balance into a note, which another subaccount absorbs in its first payment. If no
 subaccount can pay, the richest gathers notes and then the others' balances. Under a hold that is subaccount 0. Otherwise notes wait until there are 16.
@@ -66,13 +67,66 @@ subaccount can pay, the richest gathers notes and then the others' balances. Und
 
 **Freezes.** Payments that no bank has seen fail. A submitted one stays pending until its anchor expires, and nothing but sweeps and the opening is submitted meanwhile.
 
-**Lost blocks.** The core deletes the history and the positions beyond the restart, and walks each chain back along its undo records. The first lost operation of a chain can be submitted again by anyone, so it becomes an
+**Lost blocks.** The core deletes the entries whose blocks the restart does not list, and the positions from the first of those on, and walks each chain back along its undo records. The first lost operation of a chain can be submitted again by anyone, so it becomes an
 abandoned attempt, and its payment fails only after that state is spent. Empty operations then consume the other states whose nullifiers were public. Answers to requests from before the restart are ignored.
+
+## The two keys of an id
+
+The wallet promises that neither a request nor a name is paid twice, but an operation has one id nullifier.
+
+| The circuit's id | What the ledger misses | Which payments must scan first |
+|---|---|---|
+| Both keys | A request under another name, and a name with another request | All |
+| The caller key, if there is a name | A request that was paid under a name | Every payment of a request, including a person's at a till |
+| **The request key** | A name that was paid with another request | Only named ones |
+
+The state record keeps the first wallet's 16-byte id unchanged, so imported ids need no conversion. The scan is needed only where an old copy can avoid a conflict, which is when the account uses several
+subaccounts. It runs once for each process. The record has no free byte for a refund's group, so the group replaces half of the salt, as it did in the first circuit. Only the attempts of one group then have as few as 64 distinct bits.
+
+## Requests
+
+| Option | Why not |
+|---|---|
+| An index and a random nonce, as in 0.3.0 | It needs a pool and payments to self, and an old copy repeats the secret |
+| A name that derives from the 48 bits that an output already returns | At 100 requests per second, two names collide within days |
+| A random name that only the wallet's store knows | A restored wallet cannot name the request of a payment |
+| **A random name, of which the payer returns 8 more bytes in the output's padding** | Chosen. The remaining two bytes derive from the others |
+
+The seed cannot enumerate such names, so a wallet without its store and without both hosts needs the scan of all outputs. A false hint costs the payee 65,536 hashes, and the payer a committed operation.
+
+## The first independent review
+
+A model review of the core found these defects. Each has a test that fails without its fix.
+
+| Defect | Fix |
+|---|---|
+| A notice shows the payee the state nullifier before the attempt was saved. After a cancellation or a crash, that state paid someone else, and the first payee could recognize the payment | The attempt is saved with the notice |
+| A restart states no count of entries or leaves, and a low guess reported kept payments as lost | Each entry is compared with the restart's block times. Imported notes are read again |
+| Equal deposits have equal commitments, so a false location could hide one behind another | A position belongs to one sequence number, and the search continues without it |
+| A frozen account with flagged notes never ended a payment | It imports without closing the first circuit, after its imported attempts have expired |
+| A payment from several small notes waited for a delay after each absorption | Those absorptions reset no delay |
+| Sweeps of new sales took the notes that a withdrawal was gathering. At 100 sales/s it ended after 2,120 further sales | Other sweeps pause meanwhile, and it ends after 683 |
+
+## Costs
+
+These are counts in the model, with 16 subaccounts for the payroll and the shop.
+
+| Job | Operations | Requests | Records written |
+|---|--:|--:|--:|
+| One payment in a new process | 1 | 5, of which the witness is the only read | 12 |
+| A person's 1,000 withdrawals, with about 600 deposits | 1,000 | 3,000 | 12,251 |
+| A payroll of 1,000 uneven rows from one note | 1,090 | 5,270 | 10,622 |
+| The same with 10,000 rows | 10,171 | 50,513 | 101,189 |
+| 1,000 sales and a withdrawal | 70 | 1,210 | 11,011 |
+| 10,000 sales and a withdrawal | 645 | 11,935 | 109,985 |
+
+Restoring that person takes 9 rounds of requests. The large payroll keeps 15 of its 16 subaccounts busy on average, but a row spends 2.25 s of that time in its delay. The delay, and not the prover,
+thus limits a batch to 7 rows per second with 16 subaccounts, and to 28 with 64 (calculated).
 
 ## Checks
 
 `tests/model` runs five copies of three accounts against a model of execution, which takes each operation's meaning from the prover's witness. A seed has 120 random commands and events: payments, batches,
-cancellations, deposits, old copies, restores, freezes, holds, payments of the first circuit, replayed submissions and lost blocks. Processes are killed before and after saves, and answers are lost, repeated and reordered. A quarter of
+cancellations, requests, deposits, notices, snapshots, old copies, restores, freezes, holds, payments of the first circuit, replayed submissions and lost blocks. Processes are killed before and after saves, and answers are lost, repeated and reordered. A quarter of
 the seeds give every step the same entropy. One seed also sends every witness through the constraint system.
 
 At each submission the test checks that no nullifier and no `R` recurs where it must not, and at each reported failure that no attempt commits. At the end, every copy's balance and history must equal the ledger's.
@@ -80,18 +134,17 @@ At each submission the test checks that no nullifier and no `R` recurs where it 
 Seeds 0 to 399 passed at their first run, so the test itself was checked with 13 deliberate defects in the core, such as an unsaved attempt, a salt from the entropy alone, and an abandoned attempt that is simply dropped.
 Nine failed a test, and with two more the random run did not end within 70 s. Two passed: using an answer from before a restart, and reporting a failure from a scan that began before it. Each now has a scenario that fails with it.
 
+After the review's changes, seeds 0 to 211 passed. Of nine further deliberate defects, five first passed every test, such as a missing scan before a named payment. The tests were extended until eight failed, and the
+ninth got the bound on the withdrawal above.
+
+The real executor has no holds and cannot lose blocks, so it does not replace the model. One test runs an opening, sweeps, payments from several subaccounts, two old copies and a restore against it.
+
 ## Not done
 
-- **The driver**: storage and its encryption, the transports, the importer of the first circuit, and the bindings. `Keys`, `Memo`, the output's encryption and the request's tag repeat code of `septet-wallet`, which should be
-  deleted with that wallet. The same test vectors fix both, except the output's encryption, which no test compares.
-- **Requests of a payee.** The core credits outputs with their tag, fingerprint and nonce. It issues and matches no requests, and does not follow up on notices.
-- **The two halves of an id.** The ledger compares all 16 bytes, whereas the first wallet also refuses a paid request under another name, and a paid name with another request. The driver must derive the id from the name if there is one,
-  and otherwise from the request. Paying one request under two names is then not refused. The state record has no room for a second key, or for the group of a refund.
-- **Burns**, return claims, and the delay of withdrawals after a freeze.
-- **A frozen account that has flagged notes** cannot close the first circuit, so its payments stay pending and do not fail.
-- **An old copy does not know what a newer one has submitted.** It can repeat such a nullifier in another payment, which links the two. It can also report a failure while that submission is valid. Neither pays an id twice.
-- **The cutoff of a restart.** The core takes counts of entries and leaves, which the certified restart does not state exactly. With counts that are too low, a scan finds the kept operations again, but the driver must pass the
-  positions of the removed incoming payments to `RestoreNotes`. No test covers that.
+- **Two copies that run at once in several subaccounts** can pay one name with two requests. So can an old copy, while a newer one's submission is still on its way.
+- **An alias protects a restore only once its operation has committed.** The payment is reported before that.
+- **An old copy does not know what a newer one has submitted.** It can repeat such a nullifier in another payment, which links the two. It can also report a failure while that submission is valid. Neither pays a request twice.
+- **A false notice makes its reader ask a bank**, so a bank that writes one learns within seconds when that account reads its mailbox.
 - **A restart that loses a cancellation** lets the cancelled attempt commit after all.
-- **A receipt whose hosts never accept it** is retried without end, and the index and the undo records are never pruned.
-- **The model's ledger is not the real executor**, and the tests make no proofs. Nothing is measured against the targets.
+- **Burns**, which no order makes possible yet.
+- **The index, the requests and the undo records are never pruned.**

@@ -179,7 +179,7 @@ fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount,
             account.chains.save_chain(step, subaccount);
         }
         // A submitted payment could commit after an unfreeze, so it stays pending until its anchor expires.
-        if submissions.is_none() && matches!(action, Action::Pay | Action::Move(_)) {
+        if submissions.is_none() && matches!(action, Action::Pay | Action::Gather | Action::Move(_)) {
             end_attempt(account, step, subaccount);
         } else {
             delay_attempt(account, step, subaccount);
@@ -218,7 +218,7 @@ fn check_start(account: &Account, instruction: &Instruction, time_ms: u64) -> Re
         return Err(Failure::Expired);
     }
     let is_attributable = |attempt: &Attempt| {
-        attempt.action == Action::Absorb && attempt.submissions.as_ref().is_some_and(|other| other.is_attributable)
+        attempt.action != Action::Pay && attempt.submissions.as_ref().is_some_and(|other| other.is_attributable)
     };
     let remaining_ms = match account.chains.find_attempt(is_attributable) {
         Some(_) => MAX_WITHDRAWAL_DELAY_MS.into(),
@@ -242,7 +242,7 @@ fn request_proof(
     let attempt = account.chains[subaccount].attempt.as_ref().expect("the subaccount has an attempt");
     let purpose = match attempt.action {
         Action::Open => Purpose::Opening,
-        Action::Absorb => Purpose::Absorption,
+        Action::Absorb | Action::Gather => Purpose::Absorption,
         Action::Move(amount) => Purpose::Move(amount),
         Action::RecordAlias(alias) => Purpose::Alias(alias),
         Action::Pay => {

@@ -17,7 +17,7 @@ pub(crate) struct Head {
     /// The operation that has created the state, and the time of its block.
     pub sequence: Sequence,
     pub time_ms: u64,
-    /// When the wallet learned of the state, by its own clock.
+    /// When the wallet learned of the last state that no [`Action::Gather`] has created, by its own clock.
     pub settlement_time_ms: u64,
 }
 
@@ -26,6 +26,8 @@ pub(crate) struct Head {
 pub(crate) enum Action {
     Open,
     Absorb,
+    /// Absorbs unexposed notes for a waiting payment. Banks learn nothing from linking the two, so no delay separates them.
+    Gather,
     Pay,
     Move(Amount),
     RecordAlias(PaymentId),

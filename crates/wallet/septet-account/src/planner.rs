@@ -28,7 +28,7 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
     }
     for subaccount in list_idle_subaccounts(account) {
         let positions = select_notes(account, subaccount, account.notes.list_urgent());
-        plan_absorption(account, step, subaccount, positions);
+        plan_absorption(account, step, subaccount, Action::Absorb, positions);
     }
     if account.notes.has_flagged_note() || !account.progress.is_imported {
         return plan_import(account, step);
@@ -47,7 +47,7 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
         } else if account.notes.list_free().len() >= SWEEP_NOTE_COUNT {
             // Fewer notes wait for later payments, each of which absorbs one at no cost.
             let positions = select_notes(account, subaccount, account.notes.list_free());
-            plan_absorption(account, step, subaccount, positions);
+            plan_absorption(account, step, subaccount, Action::Absorb, positions);
         }
     }
 }
@@ -83,9 +83,15 @@ fn plan_opening(account: &mut Account, step: &mut Step) {
     }
 }
 
-fn plan_absorption(account: &mut Account, step: &mut Step, subaccount: Subaccount, positions: Vec<u64>) {
+fn plan_absorption(
+    account: &mut Account,
+    step: &mut Step,
+    subaccount: Subaccount,
+    action: Action,
+    positions: Vec<u64>,
+) {
     if !positions.is_empty() {
-        start_attempt(account, step, subaccount, (Action::Absorb, None), positions);
+        start_attempt(account, step, subaccount, (action, None), positions);
     }
 }
 
@@ -181,5 +187,5 @@ fn plan_gathering(account: &mut Account, step: &mut Step, required: u128, idle: 
         }
     }
     let positions = select_notes(account, target, account.notes.list_free().rev());
-    plan_absorption(account, step, target, positions);
+    plan_absorption(account, step, target, Action::Gather, positions);
 }

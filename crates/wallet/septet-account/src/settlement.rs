@@ -2,7 +2,7 @@
 //!
 //! The wallet's own commit, a duplicate, another copy's operation and a restore all take the same path.
 
-use crate::chains::Head;
+use crate::chains::{Action, Head};
 use crate::committed::{Effects, decrypt_operation};
 use crate::jobs::Job;
 use crate::notes::{PositionUse, UnspentNote};
@@ -37,14 +37,17 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
     let commitment = state.commit(&account.identity.tracing_secret);
     let is_own = submissions.is_some_and(|submissions| submissions.state_commitments.contains(&commitment));
     let is_attributable = submissions.is_some_and(|submissions| submissions.is_attributable) && payment.is_none();
+    let is_gathering =
+        is_own && !is_attributable && chain.attempt.as_ref().is_some_and(|attempt| attempt.action == Action::Gather);
+    let settlement_time_ms =
+        if is_gathering { previous_head.map_or(0, |head| head.settlement_time_ms) } else { step.time_ms };
     let CommittedOperation { sequence, time_ms, position, .. } = *operation;
     if !is_next || !(is_own || is_scan) {
         scan::mark_behind(account);
     }
 
     if is_next {
-        account.chains[state.subaccount].head =
-            Some(Head { state, position, sequence, time_ms, settlement_time_ms: step.time_ms });
+        account.chains[state.subaccount].head = Some(Head { state, position, sequence, time_ms, settlement_time_ms });
         account.progress.is_parallel |=
             state.subaccount != Subaccount::MAIN || (is_own && account.settings.subaccount_count > 1);
         attempts::end_attempt(account, step, state.subaccount);

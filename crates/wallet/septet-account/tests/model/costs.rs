@@ -43,6 +43,21 @@ fn pays_at_once_and_without_a_read_in_a_new_process() {
 }
 
 #[test]
+fn waits_for_no_delay_between_the_absorptions_that_a_payment_needs() {
+    let mut world = create_world(Settings::default(), 10);
+    (0..5).for_each(|_| world.make_deposit(PAYER, 10));
+    world.run_until_idle();
+    world.ledger.time_ms += 5_000;
+    world.pay_instructions(PAYER, vec![create_payment(1, 1, 55)]);
+    world.run_steps();
+    while !world.messages.is_empty() {
+        world.deliver_message(0, false);
+        world.run_steps();
+    }
+    assert_eq!((take_results(&mut world, PAYER), list_accepted(&world).len()), (vec![Ok(55)], 6));
+}
+
+#[test]
 fn pays_a_payroll_in_linear_work_with_many_proofs_at_once() {
     let [small, large] = [1_000, 10_000].map(|row_count| {
         let mut world = create_world(SHOP, 0);
@@ -79,10 +94,10 @@ fn sweeps_sales_in_linear_work_and_withdraws_meanwhile() {
                 if index == sale_count / 10 {
                     world.pay_instructions(PAYER, vec![create_withdrawal(0, index * index / 2)]);
                 }
+                // The withdrawal takes all that has arrived, and the sweeps of later sales must not take its notes.
+                assert!(index < sale_count / 10 + 1_500 || count_payments(world) == 1, "sale {index}");
                 while world.ledger.time_ms < start_ms + 10 * index && world.run_tick() {}
             }
-            // The withdrawal takes nearly all that has arrived, and sales that continue must not starve it.
-            assert!(sale_count == 1_000 || take_results(world, PAYER).len() == 1);
             world.run_until_idle();
         });
         assert!(world.get_balance(PAYER).note_count < 16 && operation_count < sale_count as usize / 10);

@@ -56,6 +56,27 @@ fn pays_each_request_and_each_name_once_from_any_copy() {
     }
 }
 
+/// A fresh note lets an empty subaccount pay, where the other copy has left no state to conflict with.
+#[test]
+fn pays_no_name_again_from_an_unused_subaccount() {
+    for (settings, is_old_copy_funded) in [(SHOP, true), (Settings::default(), false)] {
+        let mut world = create_world(settings, 100);
+        assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(0, 1, 1)]), [Ok(1)]);
+        let backup = world.wallets[PAYER].disk.clone();
+        world.wallets[PAYER].settings = SHOP;
+        world.restart_wallet(PAYER);
+        for (request, is_funded) in [(0, !is_old_copy_funded), (1, is_old_copy_funded)] {
+            if is_funded {
+                world.make_deposit(PAYER, 50);
+            }
+            let instruction = pay_request(&world.create_request(1, request, 5, 999)).with_id(create_id(1));
+            assert_eq!((run_payments(&mut world, PAYER, vec![instruction]), count_payments(&world)), (vec![Ok(5)], 2));
+            world.wallets[PAYER].settings = settings;
+            world.replace_disk(PAYER, backup.clone());
+        }
+    }
+}
+
 #[test]
 fn joins_the_calls_that_share_a_key_with_a_pending_payment() {
     let mut world = create_world(Settings::default(), 100);

@@ -46,6 +46,7 @@ fn credits_equal_deposits_whose_receipts_have_false_locations() {
     let deliveries = [(); 3].map(|()| world.ledger.make_deposit(account_id, 10));
     world.wallets[PAYEE].inputs.extend(deliveries.into_iter().rev().map(create_receipt_input));
     world.run_until_idle();
+    assert_eq!(world.get_balance(PAYEE).note_count, 3);
     world.wallets[PAYEE].inputs.extend(deliveries.map(|delivery| Input::Receive(delivery.into())));
     world.run_until_idle();
     let balance = world.get_balance(PAYEE);
@@ -73,11 +74,11 @@ fn follows_a_notice_until_its_anchor_expires() {
     let mut world = create_world(Settings::default(), 100);
     lose_submission(&mut world);
     world.replace_disk(PAYER, Default::default());
-    let start_ms = world.ledger.time_ms;
     world.read_mailbox(PAYEE);
+    world.run_steps();
+    world.ledger.time_ms += ANCHOR_LIFETIME_MS - 2_000;
     world
-        .run_until(|world| world.wallets[PAYEE].counts.count_requests("FindNotices") == 3 && world.messages.is_empty());
-    world.ledger.time_ms = world.ledger.time_ms.max(start_ms + ANCHOR_LIFETIME_MS - 1_000);
+        .run_until(|world| world.wallets[PAYEE].counts.count_requests("FindNotices") == 1 && world.messages.is_empty());
     let (body, proof) = world.replays.pop().unwrap();
     world.ledger.submit_operation(&body, &proof);
     world.run_until_idle();
