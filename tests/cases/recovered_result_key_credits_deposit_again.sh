@@ -30,7 +30,7 @@ commit_resolution member.json 2 3 4 5 6 && wait_for_epoch 1 2 3 4 5 6 7 || abort
 cp "$(get_bank_directory 2)/committees.bin" "$bank_directory/"
 if [[ ${CONTROL-} != 1 ]]; then
     start_first_bank
-    make_deposit || abort_setup 'the first deposit'
+    make_deposit --confirm-new-deposit || abort_setup 'the first deposit'
     stop_bank 1
     # `key restore` asks for this move.
     mv "$bank_directory/secrets/console/result.key" moved-result.key
@@ -39,8 +39,8 @@ fi
 run_at_bank 1 key restore old-keys.backup && run_at_bank 1 key restore new-keys.backup &&
     run_at_bank 1 console restore "$PWD/old-console" || abort_setup 'cannot restore the backups'
 start_first_bank
-if [[ ${CONTROL-} == 1 ]]; then make_deposit || abort_setup 'the first deposit'; fi
-answer=$(make_deposit --json)
+if [[ ${CONTROL-} == 1 ]]; then make_deposit --confirm-new-deposit || abort_setup 'the first deposit'; fi
+answer=$(make_deposit --confirm-new-deposit --json)
 [[ $(jq .is_repeat <<<"$answer") == true ]] || record_failure "expected is_repeat, got: $answer"
 balance=$(sync_balance alice)
 [[ $balance == 501.00 ]] || record_failure "the balance is $balance, expected 501.00"
