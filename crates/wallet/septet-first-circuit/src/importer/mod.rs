@@ -9,6 +9,8 @@ mod records;
 mod requests;
 mod state;
 mod sync;
+#[cfg(test)]
+mod tests;
 
 pub use conversion::ImportResult;
 pub use file::{FILE_VERSIONS, WalletFile};
