@@ -10,6 +10,7 @@ mod error;
 mod feed;
 #[doc(hidden)]
 pub mod fuzzing;
+mod import;
 mod profile;
 mod prover;
 mod reader;

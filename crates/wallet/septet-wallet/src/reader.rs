@@ -1,9 +1,9 @@
 //! Reads a wallet without its lock and without the network.
 
 use crate::directory::{Directory, NETWORK_FILE_NAME};
-use crate::records::Records;
+use crate::records::{Records, Write};
 use crate::state::DriverState;
-use crate::{Profile, Result, Status, WalletError};
+use crate::{Profile, Result, Status, WalletError, import};
 use anyhow::Context as _;
 use septet_account::{Event, HistoryEntry, Input, Settings, Table};
 use septet_config::files;
@@ -13,6 +13,8 @@ use std::{convert::Infallible, ops::Deref, path::Path, sync::Arc};
 pub struct WalletReader {
     profile: Profile,
     directory: Directory,
+    /// The content of the wallet file, if an earlier version has written it.
+    file_records: Option<Vec<Write>>,
 }
 
 impl Deref for WalletReader {
@@ -33,14 +35,23 @@ impl WalletReader {
     /// Decrypts the seed of the wallet in `directory`.
     pub fn open(directory: &Path, passphrase: &str) -> Result<Self> {
         let directory = Directory::find(directory)?;
-        let seed = directory.read_seed(passphrase)?;
+        let (seed, file_records) = directory.read_seed(passphrase)?;
         let network_file = Arc::new(files::read_json(&directory.path.join(NETWORK_FILE_NAME))?);
-        Ok(Self { profile: Profile::new(seed, network_file)?, directory })
+        Ok(Self { profile: Profile::new(seed, network_file)?, directory, file_records })
+    }
+
+    fn open_records(&self) -> Result<Records> {
+        let mut records = Records::default();
+        match &self.file_records {
+            Some(writes) => records.write_records(writes.clone())?,
+            None => records = self.directory.open_reader(&self.profile)?,
+        }
+        import::preview_records(&self.profile, records)
     }
 
     /// Returns whether the wallet has seen its registration.
     pub fn is_registered(&self) -> Result<bool> {
-        let records = self.directory.open_reader(&self.profile)?;
+        let records = self.open_records()?;
         let account = DriverState::read(&records)?.load_account(&self.profile, Settings::default(), &records)?;
         Ok(account.is_some_and(|account| account.is_started()))
     }
@@ -57,7 +68,7 @@ impl WalletReader {
 
     /// Fails if the network file has a restart that the wallet has not applied, and that has lost some of its history.
     fn read_valid_records(&self) -> Result<(Records, Status)> {
-        let records = self.directory.open_reader(&self.profile)?;
+        let records = self.open_records()?;
         let state = DriverState::read(&records)?;
         let account = state.load_account(&self.profile, Settings::default(), &records)?;
         let status = Status::new(&state, account.as_ref());

@@ -28,7 +28,6 @@ impl Partition {
     /// What the network layer keeps.
     pub const NETWORK: Self = Self(2);
     /// What the importer of the first circuit keeps.
-    #[expect(dead_code, reason = "the conversion of earlier wallet files will use it")]
     pub const IMPORTER: Self = Self(3);
     /// The requests that were issued before the core could be loaded, by tag.
     pub const UNWATCHED_REQUESTS: Self = Self(4);

@@ -15,22 +15,16 @@ pub struct ImportResult {
     pub ledger: Ledger,
     /// Incoming payments, which the core must receive before `history`, so that it matches them to its own requests.
     pub deliveries: Vec<Delivery>,
-    /// All that the importer knows, or nothing once it is closed.
+    /// All notes that the importer knows, and the entries that no earlier result had. A closed importer has neither.
     pub history: FirstCircuitHistory,
+    /// Whether the importer has found a note since the previous result.
+    pub has_new_notes: bool,
+    /// Whether the importer has the account's registration, and hence all its flagged notes.
+    pub is_registered: bool,
     /// The wallet file's payments that have ended unpaid.
     pub expired_ids: Vec<PaymentId>,
     /// The wallet file's entries that the ledger has lost.
     pub lost_entries: Vec<HistoryEntry>,
-}
-
-impl ImportResult {
-    /// Returns whether `history` has the account's registration, and hence all its flagged notes.
-    pub fn has_registration(&self) -> bool {
-        let is_registration = |entry: &HistoryEntry| {
-            matches!(entry, HistoryEntry::Received(ReceivedPayment { kind: ReceivedKind::Registration, .. }))
-        };
-        self.history.entries.iter().any(is_registration)
-    }
 }
 
 impl Transfer {
@@ -118,10 +112,11 @@ impl Importer {
         self.create_result(keys, genesis, escrow_key)
     }
 
-    /// Returns the result of the sync that has just ended. The caller stores it and this importer atomically.
-    pub fn take_result(&mut self, keys: &Keys, genesis: &Genesis, escrow_key: EscrowPoint) -> ImportResult {
+    pub(crate) fn take_result(&mut self, keys: &Keys, genesis: &Genesis, escrow_key: EscrowPoint) -> ImportResult {
         let result = self.create_result(keys, genesis, escrow_key);
         (self.file_state, self.previous_findings, self.deliveries) = Default::default();
+        self.taken_keys = self.findings.entries.keys().copied().collect();
+        self.taken_note_count = result.history.notes.len();
         result
     }
 
@@ -135,10 +130,10 @@ impl Importer {
         };
         let unspent_notes = findings.notes.iter().map(convert_note(ImportedNoteStatus::Unseen));
         let spent_notes = findings.spent_notes.iter().map(convert_note(ImportedNoteStatus::Spent));
-        let entries = findings.entries.values();
+        let entries = findings.entries.iter().filter(|(key, _)| !self.taken_keys.contains(key));
         let history = FirstCircuitHistory {
             notes: unspent_notes.chain(spent_notes).collect(),
-            entries: entries.filter_map(|entry| findings.convert_entry(entry, keys, &escrow_key)).collect(),
+            entries: entries.filter_map(|(_, entry)| findings.convert_entry(entry, keys, &escrow_key)).collect(),
             // The alias of an attempt that has ended would name a later payment of its request.
             aliases: self.aliases.iter().copied().filter(|&alias| findings.is_paid(alias)).collect(),
             requests: self.issued_requests.values().cloned().collect(),
@@ -149,6 +144,8 @@ impl Importer {
         let mut result = ImportResult {
             ledger: Ledger { id: genesis.get_ledger_id(), escrow_key },
             deliveries: self.deliveries.values().map(convert_delivery).collect(),
+            has_new_notes: history.notes.len() != self.taken_note_count,
+            is_registered: findings.entries.values().any(|entry| entry.event == Event::Registration),
             history,
             expired_ids: Vec::new(),
             lost_entries: Vec::new(),

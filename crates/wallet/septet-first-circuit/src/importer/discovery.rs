@@ -17,7 +17,7 @@ pub(crate) struct Discovery<'a> {
     pub importer: &'a mut Importer,
     pub keys: &'a Keys,
     ledger_id: LedgerId,
-    escrow_key: EscrowPoint,
+    pub escrow_key: EscrowPoint,
     request_tags: RequestTags,
     /// The position of each flagged note, by the tag of the change of the payment that has it as input 0.
     change_tags: HashMap<NoteTag, u64>,

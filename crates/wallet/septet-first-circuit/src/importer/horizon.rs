@@ -81,6 +81,8 @@ impl Importer {
                 self.discard_ledger_state();
             }
             self.rewind_unfinished_sync();
+            // The wallet has discarded every entry of which the restart's record does not show that it is kept.
+            self.taken_keys.clear();
             self.verified_restart_time_ms = Some(restart_time_ms);
         }
         self.height = checkpoint.height;

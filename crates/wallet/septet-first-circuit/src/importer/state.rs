@@ -85,6 +85,9 @@ pub struct Importer {
     pub(crate) scanned_note_count: u64,
     pub(crate) file_state: Option<FileState>,
     pub(crate) findings: Findings,
+    /// The keys of the entries, and the number of the notes, that the last result had or followed.
+    pub(crate) taken_keys: BTreeSet<EntryKey>,
+    pub(crate) taken_note_count: usize,
     /// The findings from before a restart of the ledger that has lost some of them.
     pub(crate) previous_findings: Findings,
     /// The incoming payments that the wallet interprets itself, by position: all that follow [`Self::close`], and the
@@ -145,6 +148,16 @@ impl Importer {
         encoding::decode_versioned(FORMAT_VERSION, bytes)
     }
 
+    /// Returns whether a restore has yet to finish, so that the findings may lack payments.
+    pub fn is_restoring(&self) -> bool {
+        self.is_restoring
+    }
+
+    /// Returns the ledger time up to which the last complete sync has found all payments.
+    pub fn get_synced_time_ms(&self) -> u64 {
+        self.synced_time_ms
+    }
+
     /// Returns whether it comes from a wallet file whose content the wallet has not taken yet.
     pub fn has_file_state(&self) -> bool {
         self.file_state.is_some()
@@ -163,7 +176,7 @@ impl Importer {
         self.watches.retain(|watch, _| matches!(watch, Watch::Request(_)));
         (self.findings, self.previous_findings, self.deliveries) = Default::default();
         (self.aliases, self.exposed_positions, self.issued_requests, self.stored_payments) = Default::default();
-        (self.unknown_spent_positions, self.file_state) = Default::default();
+        (self.unknown_spent_positions, self.file_state, self.taken_keys, self.taken_note_count) = Default::default();
     }
 
     /// Restores from the seed after a restart of the ledger has lost blocks, and keeps what the ledger cannot supply.

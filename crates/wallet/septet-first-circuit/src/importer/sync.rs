@@ -1,5 +1,6 @@
 //! Reads the account's outputs at the banks, in steps after each of which the caller can store the importer.
 
+use super::ImportResult;
 use super::discovery::Discovery;
 use super::horizon::Horizon;
 use super::lookup::Lookup;
@@ -7,7 +8,7 @@ use super::state::{Importer, Watch};
 use septet_account::{Keys, RequestTag};
 use septet_api::reads::WINDOW_SIZE;
 use septet_crypto::{TILE_WIDTH, derive_account_tag};
-use septet_ledger::NoteTag;
+use septet_ledger::{Genesis, NoteTag};
 use septet_wallet_network::reads::{Context, KeyMatch, list_windows, round_start, select_cover_start};
 use septet_wallet_network::{Banks, NetworkError};
 
@@ -77,6 +78,17 @@ impl ImportSync<'_> {
     /// Returns the state as of the last step.
     pub fn get_importer(&self) -> &Importer {
         self.discovery.importer
+    }
+
+    /// Returns the position up to which all tags are looked up, and the one at which the sync ends.
+    pub fn get_progress(&self) -> (u64, u64) {
+        let (importer, note_count) = (self.get_importer(), self.horizon.get_note_count());
+        (importer.watches.values().copied().fold(note_count, u64::min), note_count)
+    }
+
+    /// Returns the result of the sync, which must have ended. The caller stores it and the importer atomically.
+    pub fn take_result(self, genesis: &Genesis) -> ImportResult {
+        self.discovery.importer.take_result(self.discovery.keys, genesis, self.discovery.escrow_key)
     }
 
     /// Makes the next step, and returns whether the sync has ended.

@@ -5,13 +5,15 @@
 
 use crate::profile::Seed;
 use crate::records::{Records, Write};
-use crate::{Profile, Result, WalletError};
+use crate::{Profile, Result, WalletError, import};
 use anyhow::{Context as _, anyhow};
 use borsh::BorshSerialize as _;
 use septet_config::files;
 use septet_crypto::{PassphraseKey, SealedBytes, decode, encoding};
+use septet_first_circuit::FILE_VERSIONS;
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
+use std::os::unix::fs::{MetadataExt as _, chown};
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use zeroize::Zeroizing;
@@ -113,14 +115,35 @@ impl Directory {
         self.seed_path.with_file_name(RECORDS_FILE_NAME)
     }
 
-    pub fn read_seed(&self, passphrase: &str) -> Result<Seed> {
+    /// Returns the seed. For the file of an earlier version, it also returns the records that replace the rest of it.
+    pub fn read_seed(&self, passphrase: &str) -> Result<(Seed, Option<Vec<Write>>)> {
         let path = &self.seed_path;
         let describe_damage = || format!("{} is damaged; restore the wallet from its seed phrase", path.display());
         let bytes = files::read_file(path)?;
-        let sealed: SealedBytes = encoding::decode_versioned(FORMAT_VERSION, &bytes).with_context(describe_damage)?;
+        let earlier_version = bytes.first().copied().filter(|version| FILE_VERSIONS.contains(version));
+        let version = earlier_version.unwrap_or(FORMAT_VERSION);
+        let sealed: SealedBytes = encoding::decode_versioned(version, &bytes).with_context(describe_damage)?;
         let opened = sealed.open(ENCRYPTION_DOMAIN, passphrase);
         let (_, plaintext) = opened.ok_or_else(|| WalletError::WrongPassphrase(path.clone()))?;
-        Ok(decode(&plaintext).with_context(describe_damage)?)
+        let content = match earlier_version {
+            Some(version) => {
+                import::decode_earlier_file(version, &plaintext).map(|(seed, writes)| (seed, Some(writes)))
+            }
+            None => decode(&plaintext).map(|seed| (seed, None)),
+        };
+        Ok(content.with_context(describe_damage)?)
+    }
+
+    /// Replaces the wallet file of an earlier version with a seed file and the records `writes`.
+    pub fn convert_wallet(&self, lock: &Lock, passphrase: &str, profile: &Profile, writes: Vec<Write>) -> Result<()> {
+        let metadata =
+            self.seed_path.metadata().with_context(|| format!("cannot access {}", self.seed_path.display()))?;
+        self.write_wallet(lock, passphrase, profile, writes)?;
+        // A command under `sudo` must not take the files from their owner. No other user can change the owner.
+        for path in [&self.get_records_path(), &self.seed_path] {
+            chown(path, Some(metadata.uid()), Some(metadata.gid())).ok();
+        }
+        Ok(())
     }
 
     /// Replaces any records with `writes`, and then writes the seed file. An interruption leaves the earlier seed file,

@@ -80,6 +80,8 @@ pub(crate) struct Engine {
     pub status: watch::Sender<Status>,
     pub activity: watch::Sender<Activity>,
     pub progress_handler: Mutex<Option<ProgressHandler>>,
+    /// Only one import runs at a time.
+    pub import_lock: Arc<tokio::sync::Mutex<()>>,
     local_prover: LocalProver,
     /// `None` once the wallet is closed.
     store: Mutex<Option<Store>>,
@@ -109,6 +111,7 @@ impl Engine {
             options,
             directory,
             progress_handler: Mutex::default(),
+            import_lock: Arc::default(),
             store: Mutex::new(Some(store)),
             queue: Mutex::default(),
             queue_permits: Semaphore::new(MAX_QUEUED_COMMANDS),

@@ -91,7 +91,7 @@ impl Engine {
     async fn answer_request(self: &Arc<Self>, request: Request) -> Result<Answer> {
         match request {
             Request::Prove(task) => self.prove(task).await.map(Answer::Proof),
-            Request::ImportFirstCircuit => Ok(Answer::FirstCircuit(Box::default())),
+            Request::ImportFirstCircuit => self.answer_import().await,
             Request::FetchWitness { is_sweep, .. } if self.options.prover.is_none() => {
                 // A first download of the key would otherwise age the anchor.
                 self.load_proving_key(is_sweep).await?;

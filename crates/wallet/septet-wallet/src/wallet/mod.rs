@@ -14,13 +14,13 @@ pub use syncing::SyncOptions;
 use crate::directory::{Directory, Lock, NETWORK_FILE_NAME, SETTINGS_FILE_NAME};
 use crate::engine::{Engine, Store};
 use crate::profile::Seed;
-use crate::records::{Partition, Records};
+use crate::records::{Partition, Records, Write};
 use crate::state::DriverState;
-use crate::{Profile, ProgressHandler, Prover, Result, Status, WalletError, reader};
+use crate::{Profile, ProgressHandler, Prover, Result, Status, WalletError, import, reader};
 use septet_account::{HistoryEntry, Mnemonic, Settings};
 use septet_config::files;
 use septet_crypto::{BankId, Subaccount};
-use septet_ledger::{CommitteeChain, NetworkFile};
+use septet_ledger::{CommitteeChain, Genesis, NetworkFile};
 use septet_wallet_network::{ConnectionSettings, DelayHandler, Network, SharedNetwork};
 use std::{ops::Deref, path::Path, sync::Arc};
 use tokio::sync::watch;
@@ -74,6 +74,12 @@ impl Deref for Wallet {
     }
 }
 
+/// Returns the records of a seed that has just been generated.
+fn create_records(genesis: &Genesis) -> Vec<Write> {
+    let state = DriverState { is_complete: true, ..DriverState::default() };
+    [state.to_write()].into_iter().chain(import::write_new_importer(genesis)).collect()
+}
+
 impl Wallet {
     /// Creates a wallet for a new `mnemonic` in `directory`, without using the network.
     ///
@@ -88,8 +94,7 @@ impl Wallet {
         options: Options,
     ) -> Result<Self> {
         let seed = Seed::from_mnemonic(mnemonic, network.genesis.get_ledger_id(), home_bank);
-        let state = DriverState { is_complete: true, ..DriverState::default() };
-        Self::create_files(directory, passphrase, (network, settings), seed, state, options)
+        Self::create_files(directory, passphrase, (network, settings), seed, create_records(&network.genesis), options)
     }
 
     /// Creates a wallet for a `mnemonic` that has been used before. [`Self::sync`] then recovers its money and history.
@@ -103,7 +108,7 @@ impl Wallet {
         options: Options,
     ) -> Result<Self> {
         let seed = Seed::from_mnemonic(mnemonic, network.genesis.get_ledger_id(), home_bank);
-        Self::create_files(directory, passphrase, (network, settings), seed, DriverState::default(), options)
+        Self::create_files(directory, passphrase, (network, settings), seed, Vec::new(), options)
     }
 
     /// Opens the wallet in `directory`. It blocks for the passphrase's hash, and for up to ten seconds while another
@@ -122,8 +127,11 @@ impl Wallet {
             let thread = scope.spawn(connect);
             (directory.read_seed(passphrase), thread.join().expect("the thread does not panic"))
         });
-        let (seed, (shared, network_file)) = (seed?, connection?);
+        let ((seed, file_records), (shared, network_file)) = (seed?, connection?);
         let profile = Profile::new(seed, network_file)?;
+        if let Some(writes) = file_records {
+            directory.convert_wallet(&lock, passphrase, &profile, writes)?;
+        }
         let records = directory.open_writer(&lock, &profile)?;
         Self::from_parts(profile, shared, records, Some((directory, lock)), options)
     }
@@ -139,7 +147,7 @@ impl Wallet {
         let ledger_id = network_file.genesis.get_ledger_id();
         let profile = Profile::new(Seed { phrase: String::new(), bytes: *seed, ledger_id, home_bank }, network_file)?;
         let mut records = Records::default();
-        records.write_records(vec![DriverState { is_complete: true, ..DriverState::default() }.to_write()])?;
+        records.write_records(create_records(profile.get_genesis()))?;
         Self::from_parts(profile, shared.omit_shared_records(), records, None, options)
     }
 
@@ -148,7 +156,7 @@ impl Wallet {
         passphrase: &str,
         (network, settings): (&NetworkFile, &ConnectionSettings),
         seed: Seed,
-        state: DriverState,
+        writes: Vec<Write>,
         options: Options,
     ) -> Result<Self> {
         if passphrase.is_empty() {
@@ -159,7 +167,7 @@ impl Wallet {
         let (directory, lock) = Directory::create(path)?;
         files::write_json(&path.join(NETWORK_FILE_NAME), network)?;
         files::write_json(&path.join(SETTINGS_FILE_NAME), settings)?;
-        directory.write_wallet(&lock, passphrase, &profile, vec![state.to_write()])?;
+        directory.write_wallet(&lock, passphrase, &profile, writes)?;
         let records = directory.open_writer(&lock, &profile)?;
         Self::from_parts(profile, shared, records, Some((directory, lock)), options)
     }

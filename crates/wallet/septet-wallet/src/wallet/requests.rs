@@ -6,7 +6,7 @@ use crate::engine::{Draft, Store};
 use crate::profile::Seed;
 use crate::records::{Partition, Records, encode_value};
 use crate::state::DriverState;
-use crate::{FeedCursor, FeedEvent, Profile, Result, WalletError, feed};
+use crate::{FeedCursor, FeedEvent, Profile, Result, WalletError, feed, import};
 use septet_account::{HistoryEntry, Input, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, ReceivedPayment};
 use septet_crypto::Amount;
 use std::{collections::BTreeMap, time::Duration};
@@ -56,11 +56,16 @@ impl Wallet {
 
     /// Closes the wallet, so that other processes can use it, and returns a watcher of its later payments.
     pub async fn into_watcher(self) -> Result<RequestWatcher> {
-        let copy_records = |store: &Store| Ok((store.state, store.records.list_records(Partition::NETWORK)?));
-        let (state, network_records) = self.engine.read_store(copy_records).await?;
+        let network_file = self.network_file.clone();
+        let copy_records = move |store: &Store| {
+            let importer = import::write_closed_importer(&store.records, &network_file.genesis)?;
+            Ok((store.state, store.records.list_records(Partition::NETWORK)?, importer))
+        };
+        let (state, network_records, importer) = self.engine.read_store(copy_records).await?;
         self.close()?;
         let mut writes = vec![DriverState { escrow_key: state.escrow_key, ..DriverState::default() }.to_write()];
         writes.extend(network_records.into_iter().map(|(key, value)| (Partition::NETWORK, key, Some(value))));
+        writes.extend(importer);
         let mut records = Records::default();
         records.write_records(writes)?;
         let profile = Profile::new(Seed { phrase: String::new(), ..*self.get_seed() }, self.network_file.clone())?;
@@ -83,7 +88,10 @@ impl RequestWatcher {
                 tokio::time::sleep(WATCHER_INTERVAL).await;
             }
             observer.apply_input(Input::WatchRequest(request.clone())).await?;
-            observer.poll_mailboxes(false).await
+            tokio::select! {
+                result = observer.poll_mailboxes(false) => result,
+                never = observer.engine.poll_first_circuit() => Ok(never),
+            }
         };
         tokio::select! {
             Err(error) = poll_hosts => Err(error),

@@ -51,6 +51,7 @@ impl Wallet {
     /// Loads the core, which needs the ledger's escrow key.
     pub(super) async fn load_core(&self) -> Result<()> {
         if !self.engine.read_store(|store| Ok(store.account.is_some())).await? {
+            self.engine.import_wallet_file().await?;
             let escrow_key = self.get_shared_network().fetch_ledger().await?.escrow_key;
             let store_key = move |draft: &mut Draft<'_>| {
                 draft.store.state.escrow_key = Some(escrow_key);
@@ -148,6 +149,9 @@ impl Wallet {
         let Some(mut note) = self.engine.network.get_registration().filter(|_| !self.get_status().is_registered) else {
             return Ok(());
         };
+        if self.engine.has_importer().await? {
+            return self.engine.import_first_circuit(SyncOptions::default()).await.map(drop);
+        }
         let open = move |draft: &mut Draft<'_>| {
             let is_started = draft.store.account.as_ref().is_some_and(|account| account.is_started());
             // Only a wallet that may have had an earlier copy can have shown the note's nullifier.
@@ -214,6 +218,7 @@ impl Wallet {
         let (engine, failure_count) = (&self.engine, self.engine.get_failure_count());
         self.load_core().await?;
         let (time_ms, note_count) = self.read_context().await?;
+        engine.import_first_circuit(options).await?;
         let read_mailboxes = self.receive_mail(|| engine.network.read_mail());
         tokio::try_join!(read_mailboxes, self.receive_public_notes(), self.find_operations(failure_count))?;
         if options.is_full || self.get_status().unscanned_count > 0 {
@@ -310,6 +315,7 @@ impl Wallet {
         tokio::select! {
             result = poll_hosts => result,
             never = sync_periodically => never,
+            never = self.engine.poll_first_circuit() => Ok(never),
             error = self.wait_for_stop() => Err(error),
         }
     }
