@@ -129,7 +129,7 @@ impl Console {
         )?;
         let committed = committed.ok_or_else(|| to_ledger_error(format_args!("it lacks deposit {sequence}")))?;
         let receipt = Receipt { committed, location: Some(NoteLocation { position, siblings: None }) };
-        let delivery = client.prepare_delivery(key, &Message::Receipt(receipt.into()));
+        let delivery = client.prepare_delivery(key, &Message::Receipt(receipt.into()), &mut rand::rng());
         delivery.map_err(|error| ErrorCode::Unavailable.with_message(error))
     }
 
