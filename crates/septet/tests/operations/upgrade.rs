@@ -1,6 +1,7 @@
 //! The data of a release, which `tests/release-data/create` archived after all seven banks crashed.
 
 mod open_work;
+mod wallets;
 
 use crate::create_command;
 use septet_bench::simulator::PROVING_KEY;
@@ -10,7 +11,6 @@ use septet_crypto::BANK_COUNT;
 use septet_devnet::{Devnet, PortReservation};
 use septet_ledger::CircuitParameters;
 use septet_proof::circuit::Circuit;
-use septet_wallet::PaymentRequest;
 use serde_json::Value;
 use std::{
     fs,
@@ -62,10 +62,12 @@ fn get_text<'a>(value: &'a Value, key: &str) -> &'a str {
 }
 
 impl ReleaseData {
-    fn unpack(commit: &'static str) -> Self {
-        let archive = format!("{ARCHIVE_DIRECTORY}/{commit}.tar.xz");
+    fn unpack(commit: &'static str, further_archives: &[&str]) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        assert!(Command::new("tar").args(["-xf", &archive]).current_dir(&directory).status().unwrap().success());
+        for name in [commit].iter().chain(further_archives) {
+            let archive = format!("{ARCHIVE_DIRECTORY}/{name}.tar.xz");
+            assert!(Command::new("tar").args(["-xf", &archive]).current_dir(&directory).status().unwrap().success());
+        }
         let ports = PortReservation::acquire().unwrap();
         replace_ports(directory.path(), ports.get_base_port());
         let (circuit, bytes) = CircuitParameters::encode_proving_key(&PROVING_KEY);
@@ -155,40 +157,6 @@ impl ReleaseData {
         self.run(&format!("officer verify-log audit.log --bank 1 {GENESIS}"));
     }
 
-    fn check_wallets(&self) {
-        assert_eq!([self.sync_balance("payer"), self.sync_balance("payee")], ["65.00", "130.00"]);
-        let [payer, payee] = ["payer.json", "payee.json"].map(|name| self.read_json(name));
-        let pay_rent = format!("wallet pay {} --amount 10 --id rent --wallet payer", get_text(&payee, "address"));
-        assert_eq!(self.run(&pay_rent)["was_already_paid"], true);
-        let new_request = self.run("wallet request --amount 20 --wallet payee");
-        let rows = format!("payee,amount\n{},20\n", get_text(&new_request, "request"));
-        fs::write(self.directory.path().join("salary.csv"), rows).unwrap();
-        let pay_salary = "wallet pay --batch salary.csv --id salary --wallet";
-        let assert_is_suspected = |name| {
-            if self.commit == FIRST_RELEASE {
-                self.assert_fails(&format!("{pay_salary} {name}"), "--confirm-new");
-            }
-        };
-        assert_is_suspected("payer");
-        let request = self.run("wallet request --amount 125 --wallet payer");
-        self.run(&format!("wallet pay {} --wallet payee", get_text(&request, "request")));
-        assert_eq!([self.sync_balance("payer"), self.sync_balance("payee")], ["190.00", "5.00"]);
-        self.assert_fails(&format!("wallet pay {} --amount 1 --wallet frozen", get_text(&payer, "address")), "frozen");
-        let released_tag = get_text(&self.read_json("request.json"), "request").parse::<PaymentRequest>().unwrap().tag;
-        assert!(self.run("wallet history --wallet payee").to_string().contains(&released_tag.to_string()));
-        // Without a scan, only the release's tags lead to its payments.
-        let restore = "wallet restore --seed-file seed.txt --network devnet/network.json --max-scan-count 0";
-        for (name, account, expected) in [("payer", payer, "190.00"), ("payee", payee, "5.00")] {
-            fs::write(self.directory.path().join("seed.txt"), get_text(&account, "seed_phrase")).unwrap();
-            assert_eq!(self.run(&format!("{restore} --wallet restored-{name}"))["balance"]["available"], expected);
-            let read_history = |prefix| self.run(&format!("wallet history --wallet {prefix}{name}"));
-            assert_eq!(read_history("restored-"), read_history(""));
-        }
-        assert_is_suspected("restored-payer");
-        let option = if self.commit == FIRST_RELEASE { " --confirm-new" } else { "" };
-        assert_eq!(self.run(&format!("{pay_salary} payer{option}"))["paid_count"], 1);
-    }
-
     /// Repeats the deposits around the crash. Each must be credited once, whether or not it had committed.
     fn check_transfers(&self) {
         let maker = format_credentials(1, "maker");
@@ -253,9 +221,11 @@ impl Drop for ReleaseData {
 /// Starts the banks, and checks what the archive of every release has.
 fn check_release(data: &ReleaseData) {
     data.check_offline_files();
+    let histories = data.check_unmigrated_wallets();
     data.run("devnet up --directory devnet");
     let rules = data.run("resolution show-rules --directory devnet/bank-1");
     assert_eq!(rules["current"], rules["latest_supported"]);
+    data.check_first_syncs(&histories);
     data.check_wallets();
     if data.commit != FIRST_RELEASE {
         (1..=5).for_each(|bank| data.provision_officers(bank));
@@ -270,10 +240,9 @@ fn check_release(data: &ReleaseData) {
 
 #[test]
 fn opens_all_data_of_the_release() {
-    let data = ReleaseData::unpack(FIRST_RELEASE);
+    let data = ReleaseData::unpack(FIRST_RELEASE, &[]);
     check_release(&data);
-    assert!(data.run("devnet retire-first-circuit --directory devnet")["sequence"].is_number());
-    assert_eq!(data.list_circuits(), [Circuit::ACCOUNT.hash, Circuit::SWEEP.hash]);
+    data.check_retirement();
     data.check_damaged_keys();
 }
 
@@ -296,6 +265,8 @@ async fn read_shop_records<const COUNT: usize>(data: &ReleaseData, paths: [&str;
 /// Completes the customer's pending payment to the shop, which has `shop_balance` afterwards.
 async fn check_shop(data: &ReleaseData, shop_balance: &str) {
     let shop_address = get_text(&data.read_json("shop.json"), "address").to_owned();
+    assert_eq!(data.run("wallet history --wallet customer"), data.read_json("pending-history.json"));
+    assert_eq!(data.read_balance("customer"), ["90.00", "3.00"]);
     data.run(&format!("wallet pay {shop_address} --amount 3 --id pending --wallet customer"));
     assert_eq!([data.sync_balance("customer"), data.sync_balance("shop")], ["90.00", shop_balance]);
     assert_eq!(read_shop_records(data, ["requests/sale"]).await[0]["status"], "paid");
@@ -314,10 +285,11 @@ fn restore_backups(data: &ReleaseData) {
 
 #[tokio::test]
 async fn opens_all_data_of_the_second_release() {
-    let data = ReleaseData::unpack("a4e529d");
+    let data = ReleaseData::unpack("a4e529d", &[]);
     check_release(&data);
     data.check_damaged_keys();
     check_shop(&data, "110.00").await;
+    data.check_retirement();
     restore_backups(&data);
     // Release 0.2.0 wrote this file when it replaced the result key.
     let hashing_key_path = data.directory.path().join("devnet/bank-2/secrets/console/hashing.key");

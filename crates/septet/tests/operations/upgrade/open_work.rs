@@ -7,8 +7,8 @@ use super::*;
 const THIRD_RELEASE: &str = "fa8179a";
 const DOWNTIME: Duration = Duration::from_secs(600);
 
-fn unpack_third_release() -> ReleaseData {
-    let mut data = ReleaseData::unpack(THIRD_RELEASE);
+pub(super) fn unpack_third_release() -> ReleaseData {
+    let mut data = ReleaseData::unpack(THIRD_RELEASE, &["fa8179a-forked-wallets"]);
     let payment_time: jiff::Timestamp = get_text(&data.read_json("unseen-payment.json"), "time").parse().unwrap();
     data.clock_delay = jiff::Timestamp::now().duration_since(payment_time + DOWNTIME).try_into().unwrap();
     data
@@ -136,6 +136,7 @@ async fn opens_all_data_of_the_third_release() {
     check_transfer_requests(&data);
     check_shop(&data, "110.00").await;
     check_payroll_and_requests(&data).await;
+    data.check_retirement();
 
     restore_backups(&data);
     data.run("devnet up --directory devnet");

@@ -103,6 +103,11 @@ impl Findings {
 }
 
 impl Importer {
+    /// Returns the pending payments of the wallet file, until a result has had them.
+    pub fn list_file_instructions(&self) -> impl Iterator<Item = Instruction> {
+        self.file_state.iter().flat_map(|file_state| &file_state.pending).filter_map(PendingPayment::to_instruction)
+    }
+
     /// Returns what the wallet file shows, for a core in memory. No bank has confirmed it.
     ///
     /// If the file lacks the escrow key, the result has an arbitrary one, so its receipts and return claims are invalid.

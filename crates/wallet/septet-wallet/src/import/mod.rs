@@ -11,7 +11,7 @@ pub(crate) use file::{decode_earlier_file, preview_records};
 use crate::Result;
 use crate::records::{Partition, Records, Write};
 use anyhow::Context as _;
-use septet_account::Input;
+use septet_account::{Input, Instruction};
 use septet_first_circuit::{ImportResult, Importer};
 use septet_ledger::{Genesis, RuleVersion};
 use std::time::SystemTime;
@@ -45,6 +45,11 @@ pub(crate) fn write_closed_importer(records: &Records, genesis: &Genesis) -> Res
         importer.close();
         write_importer(&importer)
     }))
+}
+
+/// Returns the pending payments of a wallet file that no sync has imported.
+pub(crate) fn list_file_instructions(records: &Records, genesis: &Genesis) -> Result<Vec<Instruction>> {
+    Ok(read_importer(records, genesis)?.iter().flat_map(Importer::list_file_instructions).collect())
 }
 
 /// The registration note is usually spent, so [`Input::Open`] adds no note to those of the history.

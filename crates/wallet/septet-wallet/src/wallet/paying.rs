@@ -302,8 +302,11 @@ impl Wallet {
 
     /// Returns the instructions that have not ended yet.
     pub async fn list_pending(&self) -> Result<Vec<Instruction>> {
-        let list =
-            |store: &Store| Ok(store.account.iter().flat_map(|account| account.list_pending().cloned()).collect());
+        let engine = self.engine.clone();
+        let list = move |store: &Store| match &store.account {
+            Some(account) => Ok(account.list_pending().cloned().collect()),
+            None => crate::import::list_file_instructions(&store.records, engine.profile.get_genesis()),
+        };
         self.engine.read_store(list).await
     }
 
