@@ -18,8 +18,8 @@ use tokio::{net::TcpListener, sync::oneshot};
 
 #[derive(Clone)]
 pub struct Connection {
-    id: u64,
-    peer: SocketAddr,
+    pub id: u64,
+    pub peer: SocketAddr,
 }
 
 impl Connected<IncomingStream<'_, TcpListener>> for Connection {

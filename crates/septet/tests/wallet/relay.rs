@@ -3,12 +3,13 @@
 //! The ledger certifies the relays' URLs, so the wallet reaches this one through a SOCKS5 proxy that redirects them.
 
 use crate::gateway::{Connection, Gateways};
-use axum::extract::{Path, Request};
+use axum::extract::{ConnectInfo, Path, Request};
 use axum::routing::{get, post};
 use axum::{Router, http::StatusCode};
 use fast_socks5::{server::Socks5ServerProtocol, util::target_addr::TargetAddr};
 use septet_config::SecretStore;
 use septet_devnet::Devnet;
+use septet_http::{HttpLimits, HttpServer};
 use septet_oblivious::resources::{DISCOVERY_PATH, GATEWAY_PATH, HOST_ROUTE, WORKER_ROUTE};
 use septet_oblivious::{Gateway, KeyFile, get_time_ms};
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
@@ -70,10 +71,14 @@ pub async fn start_relay(gateways: &Arc<Gateways>, devnet: &Devnet) -> Option<St
         .route(HOST_ROUTE, post(forward))
         .route(DISCOVERY_PATH, get(get_discovery));
 
-    let [listener, proxy] =
-        [TcpListener::bind("127.0.0.1:0").await.unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap()];
-    let (own_relay, proxy_address) = (listener.local_addr().unwrap(), proxy.local_addr().unwrap());
-    tokio::spawn(axum::serve(listener, router.into_make_service_with_connect_info::<Connection>()).into_future());
+    let limits = HttpLimits { request_timeout: crate::common::TIMEOUT, ..HttpLimits::default() };
+    let server = HttpServer::bind(([127, 0, 0, 1], 0).into(), None, limits).unwrap();
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (own_relay, proxy_address) = (server.get_address(), proxy.local_addr().unwrap());
+    // The server does not tell the client's port, so a random one stands for it.
+    let describe_client =
+        |ip| Some(ConnectInfo(Connection { id: rand::random(), peer: SocketAddr::new(ip, rand::random()) }));
+    tokio::spawn(server.serve_admitted_clients(router, describe_client));
     let relay_ports: Vec<_> = relays.iter().map(|relay| relay.address.port()).collect();
     tokio::spawn(async move {
         while let Ok((socket, _)) = proxy.accept().await {
