@@ -32,7 +32,7 @@ pub(crate) fn is_busy(note_count: u64, interval_ms: u64) -> bool {
 impl Banks {
     /// Returns the position of the first leaf of the operation with a proof at `sequence`. Three banks see that number.
     pub(crate) async fn fetch_position(&self, sequence: Sequence) -> Result<u64> {
-        let table = Table::Change { sequence, since_note_count: 0, awaits_subtree: false };
+        let table = Table::Change { sequence, since_note_count: 1, awaits_subtree: false };
         Ok(self.read_single_row::<ChangeRow>(table, Duration::ZERO).await?.position)
     }
 
