@@ -11,7 +11,8 @@ use crate::ObliviousError;
 /// The sizes of a padded request. A submission has the first.
 pub const REQUEST_SIZES: [usize; 5] = [2 << 10, 8 << 10, 32 << 10, 128 << 10, 512 << 10];
 /// The sizes of a padded response. A commit certificate and every error have the first.
-pub const RESPONSE_SIZES: [usize; 5] = [4 << 10, 16 << 10, 64 << 10, 256 << 10, 1 << 20];
+/// Only a restore needs those above 1 MiB, for a whole directory of notes.
+pub const RESPONSE_SIZES: [usize; 8] = [4 << 10, 16 << 10, 64 << 10, 256 << 10, 1 << 20, 2 << 20, 4 << 20, 8 << 20];
 /// The size of the largest padded response.
 pub const MAX_RESPONSE_BYTES: usize = RESPONSE_SIZES[RESPONSE_SIZES.len() - 1];
 /// The largest padded request with its 7-byte header, encapsulated key and authentication tag.

@@ -30,8 +30,8 @@ const MIN_ROUND_TIME: Duration = Duration::from_millis(20);
 const MAX_ROUND_TIME: Duration = Duration::from_secs(120);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const DIRECTORY_INTERVAL: Duration = Duration::from_secs(10);
-/// The number of parameter sets, and of freeze trees, that a view has.
-const RETAINED_VALUE_COUNT: usize = 3;
+/// The number of parameter sets, and of freeze trees, that a view has. Each block of a run of lifts has another tree.
+const RETAINED_VALUE_COUNT: usize = 32;
 
 /// Returns `newest`, followed by the newest of the `older` values.
 fn prepend_value<T>(newest: Option<T>, older: &[Arc<T>]) -> Vec<Arc<T>> {

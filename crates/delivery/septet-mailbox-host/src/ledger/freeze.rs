@@ -8,6 +8,9 @@ use septet_crypto::{FREEZE_SHARD_COUNT, FREEZE_TREE_CAPACITY, FreezeRoot, Freeze
 use septet_ledger::view::{GetFreezeExcerpt, GetFreezeUpdate};
 use tokio::task::spawn_blocking;
 
+/// During a run of lifts, a bank's list can have this many changes beyond the checkpoint that it has just sent.
+const MAX_LATER_CHANGES: usize = 256;
+
 /// Returns the tree with `root`: from the changes since `previous` if the bank has them, and otherwise from all shards.
 pub async fn fetch_freeze_tree(
     client: &ApiClient,
@@ -17,8 +20,7 @@ pub async fn fetch_freeze_tree(
     let update = client
         .send_query(&GetFreezeUpdate { since_version: previous.as_ref().map_or(0, |tree| tree.version()) })
         .await?;
-    let version = update.summary.version;
-    ensure!(update.summary.compute_root() == root, "the bank's freeze list is not that of its checkpoint");
+    let (version, is_same_list) = (update.summary.version, update.summary.compute_root() == root);
     // The tree adds to the version, which no checkpoint certifies.
     ensure!(version < u64::MAX / 2, "the freeze list has version {version}, which no ledger reaches");
     if let (Some(previous), Some(changes)) = (previous, update.changes)
@@ -26,7 +28,15 @@ pub async fn fetch_freeze_tree(
     {
         let apply_changes = move || {
             let mut tree = FreezeTree::clone(&previous);
-            tree.apply(&changes);
+            let uncertain_count = if is_same_list { 0 } else { changes.len().min(MAX_LATER_CHANGES) };
+            let (certain_changes, last_changes) = changes.split_at(changes.len() - uncertain_count);
+            tree.apply(certain_changes);
+            for change in last_changes {
+                if tree.root() == root {
+                    break;
+                }
+                tree.apply(&[*change]);
+            }
             tree
         };
         let tree = spawn_blocking(apply_changes).await?;
@@ -34,6 +44,7 @@ pub async fn fetch_freeze_tree(
             return Ok(tree);
         }
     }
+    ensure!(is_same_list, "the bank's freeze list is not that of its checkpoint");
     let (mut slots, mut first_shard) = (Vec::new(), 0);
     while first_shard < FREEZE_SHARD_COUNT {
         let query =

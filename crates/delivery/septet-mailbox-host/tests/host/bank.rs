@@ -27,7 +27,7 @@ pub struct MockLedger {
     pub status: LedgerStatus,
     pub levels: [Vec<FieldElement>; TILE_LEVEL_COUNT],
     frontier: NoteFrontier,
-    freeze_tree: FreezeTree,
+    pub freeze_tree: FreezeTree,
     /// The banks with a lower index lie.
     pub liar_count: usize,
     /// Whether the banks refuse all requests for tiles.

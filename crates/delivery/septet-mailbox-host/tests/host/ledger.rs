@@ -95,6 +95,23 @@ async fn serves_the_freeze_list_and_its_changes() {
     }
 }
 
+/// During a run of lifts, each bank's list has changed again by the time a host asks for it, and so has each host's.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn serves_every_root_of_a_run_of_lifts() {
+    let network =
+        Network::start_with(&Handle::current(), None, |ledger| ledger.append_block(0..1, &list_freezes(0..20))).await;
+    let first_context = network.wait_for_context().await;
+    for index in 0..10 {
+        network.ledger.send_modify(|ledger| {
+            ledger.append_block(0..0, &[FreezeChange::Unfreeze(derive_account(2 * index))]);
+            ledger.freeze_tree.apply(&[FreezeChange::Unfreeze(derive_account(2 * index + 1))]);
+        });
+        network.wait_for_context().await;
+    }
+    let view = network.client.fetch_freeze_view(&first_context, &derive_account(20), None).await.unwrap();
+    assert_eq!(view.gap.unwrap().compute_root(), Some(first_context.get_checkpoint().freeze_root));
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn detects_each_lie_of_a_host_and_uses_the_other() {
     let is_lying = Arc::new(AtomicBool::new(false));

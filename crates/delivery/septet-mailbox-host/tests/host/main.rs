@@ -5,3 +5,4 @@ mod costs;
 mod delivery;
 mod ledger;
 mod network;
+mod wallet;

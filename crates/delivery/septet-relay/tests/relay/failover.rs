@@ -75,3 +75,35 @@ async fn refuses_a_relay_with_another_certificate() {
     let error = send_echo(&network.create_client("first"), "a").await.unwrap_err().to_string();
     assert!(error.contains("relay first: cannot connect") && error.contains("invalid peer certificate"), "{error}");
 }
+
+/// Returns a client whose preferred relay accepts every request and answers none.
+async fn create_stalled_client(network: &mut Network) -> ObliviousClient {
+    let discovery = network.fetch_discovery().await;
+    network.serve_first_relay(Router::new().fallback(std::future::pending::<()>));
+    let (hedge_delay, initial_latency) = (Duration::from_millis(20), Duration::ZERO);
+    let options = RelayOptions { hedge_delay, initial_latency, ..RelayOptions::new(None).unwrap() };
+    let client = ObliviousClient::new(discovery, options);
+    client.prefer_relay("first");
+    client
+}
+
+#[tokio::test]
+async fn avoids_a_stalled_relay_in_the_next_process() {
+    let mut network = Network::start().await;
+    let client = create_stalled_client(&mut network).await;
+    assert_fails_over(&client).await;
+    let next_client = create_informed_client(&network, Duration::from_hours(1)).await;
+    next_client.restore_health(client.get_health());
+    assert_eq!(send_echo(&next_client, "new").await.unwrap(), "new");
+    assert_eq!(next_client.get_statistics().sum_traffic("").request_count, 1);
+}
+
+#[tokio::test]
+async fn moves_all_concurrent_requests_off_a_stalled_relay_despite_the_hedge_budget() {
+    let mut network = Network::start().await;
+    let client = create_stalled_client(&mut network).await;
+    for result in futures::future::join_all((0..100).map(|_| send_echo(&client, "new"))).await {
+        assert_eq!(result.unwrap(), "new");
+    }
+    assert!(client.get_statistics().sum_traffic("").request_count <= 200);
+}

@@ -140,7 +140,8 @@ impl Network {
     }
 
     async fn scan_new_outputs(&self) -> Result<Mail> {
-        let start = self.lock_records().get_value(&Key::ScanPosition).unwrap_or(0);
+        let start = self.lock_records().get_value(&Key::ScanPosition);
+        let start = start.or_else(|| Some(self.get_registration()?.position)).unwrap_or(0);
         let (deliveries, end, note_count) = self.scan_window(start, MAX_FALLBACK_SCAN_COUNT).await?;
         let inputs = deliveries.into_iter().map(|delivery| Input::Receive(delivery.into())).collect();
         let progress = MailProgress { scan_end: Some(end), ..MailProgress::default() };

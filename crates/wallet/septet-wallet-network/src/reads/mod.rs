@@ -37,6 +37,8 @@ use std::{cmp::Reverse, time::Duration};
 
 /// The shares of one selection have at most this many bits, so that they fit a request.
 const MAX_SELECTION_BITS: usize = 1 << 19;
+/// The directories of one request have about this many bytes at most, which is half of what a relay carries.
+const MAX_RESPONSE_BYTES: u64 = septet_oblivious::message::MAX_RESPONSE_BYTES as u64 / 2;
 const EXCERPT_ALLOWANCE: Duration = Duration::from_secs(1);
 
 /// The rows to read from one table.
@@ -108,6 +110,11 @@ impl Selection {
         const OVERHEAD_BYTES: usize = 40;
         let share_count = if self.repeats_shares(previous) { 0 } else { self.row_indexes.len() };
         OVERHEAD_BYTES + share_count * (OVERHEAD_BYTES + self.row_count / 8)
+    }
+
+    fn estimate_response_bytes(&self) -> u64 {
+        let Table::Directory(layout) = &self.table else { return 0 };
+        layout.estimate_bytes(self.row_indexes.len()) / if layout.slot_bits == 0 { 1 } else { SHARE_COUNT as u64 }
     }
 
     fn split_rows(&self, previous: Option<&Self>) -> [TableRead; SHARE_COUNT] {
@@ -188,10 +195,11 @@ impl Banks {
     ) -> Result<Vec<T>> {
         let mut results = Vec::new();
         while results.len() < selections.len() {
-            let (start, mut size) = (results.len(), 0);
+            let (start, mut size, mut response_size) = (results.len(), 0, 0);
             let fits = |&index: &usize| {
                 size += selections[index].bound_request_bytes(selections[start..index].last());
-                size <= MAX_REQUEST_BYTES
+                response_size += selections[index].estimate_response_bytes();
+                size <= MAX_REQUEST_BYTES && (index == start || response_size <= MAX_RESPONSE_BYTES)
             };
             let batch = &selections[start..][..(start..selections.len()).take(MAX_TABLES).take_while(fits).count()];
             let combine = |responses| -> Result<Vec<T>, ClientError> {

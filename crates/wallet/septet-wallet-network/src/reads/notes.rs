@@ -18,7 +18,7 @@ const WINDOW_ROW_ALLOWANCE: Duration = Duration::from_micros(10);
 const PUBLIC_ROW_ALLOWANCE: Duration = Duration::from_micros(500);
 /// The time that one output takes at 2 Mbit/s.
 const OUTPUT_ALLOWANCE: Duration = Duration::from_micros(1_200);
-/// This many outputs fit the largest response that a relay carries.
+/// This many outputs fit a response of 1 MiB, so that asking another bank for it wastes little.
 const MAX_OUTPUTS_PER_READ: u64 = 3_840;
 /// The rows that every member of a cohort reads from one page. A bank chooses how many notes an account has there.
 const MAX_COMMON_ROWS: usize = 8;
