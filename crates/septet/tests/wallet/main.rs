@@ -18,6 +18,7 @@ mod proxy;
 mod relay;
 mod request_wait;
 mod results;
+mod routes;
 mod scale;
 mod sessions;
 mod shop;

@@ -197,9 +197,9 @@ impl Network {
                 },
                 guard = queue.read_lock.lock() => guard,
             };
-            // Further positions arrive meanwhile.
-            let horizon = self.fetch_horizon(&self.shared.create_bank_session()).await;
+            // An absent position is final, so the horizon must be later than each of these requests.
             let waiting = std::mem::take(&mut *queue.waiting.lock());
+            let horizon = self.fetch_horizon(&self.shared.create_bank_session()).await;
             let positions = waiting.iter().map(|(position, _)| *position).collect();
             let deliveries = async { self.fetch_outputs(&horizon?, positions).await }.await;
             for (position, sender) in waiting {

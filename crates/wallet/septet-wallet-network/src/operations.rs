@@ -10,7 +10,7 @@ use septet_api::ErrorCode;
 use septet_crypto::{Nullifier, decode, encode};
 use septet_ledger::execution::list_outputs;
 use septet_ledger::view::CommittedOperation;
-use septet_ledger::{Operation, PaymentReference, ProvenOperation, Sequence};
+use septet_ledger::{CurrentCommittee, Operation, PaymentReference, ProvenOperation, Sequence};
 use septet_mailbox::{Context, NoteLocation, Receipt};
 use septet_mailbox_client::MailboxClient;
 use septet_proof::Proof;
@@ -160,11 +160,11 @@ impl Network {
         receipt: &[u8],
         excluded_positions: &[u64],
     ) -> Result<Option<Delivery>> {
-        // A restart, which only a context shows, may have voided the certificate.
+        // Only a context shows a restart that has voided the certificate. Replaced keys can sign anything.
         let context = self.wait_for_context(NoteCount::Secret(0), MAX_READ_CONTEXT_AGE).await?;
-        let committees = self.shared.get_committees();
+        let committee = CurrentCommittee(self.shared.get_committees());
         let Receipt { committed, location } = match decode::<Receipt>(receipt) {
-            Ok(receipt) if receipt.committed.verify(&committees).is_ok() => receipt,
+            Ok(receipt) if receipt.committed.verify(&committee).is_ok() => receipt,
             _ => match self.shared.create_bank_session().find_operation(sequence).await? {
                 Some(committed) => Receipt { committed, location: None },
                 None => return Ok(None),
@@ -183,7 +183,11 @@ impl Network {
             }
             // Equal deposits have equal leaves, so only the banks can tell their positions apart.
             [_] => {
-                let deposits = self.find_deposits(NoteLocation::compute_min_position(&committed.certificate)).await?;
+                let deposits = self
+                    .find_deposits(
+                        NoteLocation::compute_min_position(&committed.certificate)..get_note_count(&committed),
+                    )
+                    .await?;
                 Ok(deposits.into_iter().find(|deposit| deposit.reference == entry.to_reference()))
             }
             _ => Ok(None),

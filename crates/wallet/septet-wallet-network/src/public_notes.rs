@@ -3,13 +3,13 @@
 use crate::lookups::convert_entry;
 use crate::reads::{Cohort, Notes, PublicRows};
 use crate::records::Key;
-use crate::{Banks, Mail, Network, Result};
+use crate::{Banks, Mail, Network, NetworkError, Result};
 use septet_account::{Delivery, ImportedNote, ImportedNoteStatus, Input};
 use septet_api::reads::MAX_PUBLIC_ROWS;
 use septet_crypto::{Note, PartialNoteTree, derive_account_tag};
 use septet_ledger::view::BucketKey;
 use septet_ledger::{Anchor, NoteTag};
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 const REGISTRATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -51,9 +51,13 @@ impl Network {
         .await
     }
 
-    /// Returns the registration and the deposits from position `start` on.
-    pub(crate) async fn find_deposits(&self, start: u64) -> Result<Vec<Delivery>> {
-        Ok(self.read_public_notes(start).await?.0)
+    /// Returns the registration and the deposits from the start of `positions` to at least their end.
+    pub(crate) async fn find_deposits(&self, positions: Range<u64>) -> Result<Vec<Delivery>> {
+        // A receipt can arrive before three banks have its block.
+        match self.read_public_notes(positions.start).await? {
+            (deposits, end) if end >= positions.end => Ok(deposits),
+            _ => Err(NetworkError::from_unavailable("the banks that have answered lack the deposit's block")),
+        }
     }
 
     /// Returns the registration and the deposits from position `start` on, and the end of the search.

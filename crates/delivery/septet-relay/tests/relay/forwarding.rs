@@ -47,7 +47,7 @@ async fn forwards_only_a_body_of_a_fixed_size() {
     for (request, expected_status, expected_response_size) in [
         (create_echo_request(vec![7; 1_500]), 200, 4_128),
         (create_get_request("/missing"), 404, 4_128),
-        (create_get_request("/sized/2000000"), 502, 4_128),
+        (create_get_request("/sized/9000000"), 502, 4_128),
         (create_get_request("/padded"), 200, 16_416),
     ] {
         let (sizes, response) = send_with_identifying_headers(&network, request).await;

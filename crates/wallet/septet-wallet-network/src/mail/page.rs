@@ -91,11 +91,11 @@ impl Network {
         if !is_current() {
             self.learn_committees_until(certificate.get_checkpoint().time_ms).await?;
             if !is_current() {
-                // Replaced keys can sign anything, so the output must also be under a current anchor.
+                // The receipt of an earlier committee is only a reason to ask a bank for that entry.
                 if receipt.verify(&self.shared.get_committees()).is_err() {
                     return Ok(None);
                 }
-                let delivery = self.locate_receipt(certificate.entry.sequence, &encode(receipt), &[]).await?;
+                let delivery = self.locate_receipt(certificate.entry.sequence, &[], &[]).await?;
                 return Ok(delivery.map(|delivery| Input::Receive(delivery.into())));
             }
         }
