@@ -54,11 +54,26 @@ A relay that carries the context and then drops only submissions costs 750 ms on
 | A response that took over 20 s failed, however steadily it arrived | The timeout restarts with each 4 KiB |
 | A request for a gateway without a key fetched the discovery document each time | At most once a second from each relay |
 
+## Measurements
+
+These are single runs of `tests/wallet/routes.rs` on loopback, with simulated proofs and a ledger of under 300 notes. The processor was an AMD EPYC (Zen 5, AVX-512 IFMA), with a load average above 300 from builds.
+
+| Case | Result |
+|---|---|
+| Five payments | No read at a bank |
+| A payment and the payee's sync, with one bank paused, one killed, and one relay and one host newly paused | 0.7 to 1.1 s in three runs |
+| The same, with both hosts newly paused | 6.1 s, since each of several reads first waits for the hosts |
+| The same, with both hosts killed | 0.13 s |
+| A sync that finds five payments | 124 kB at the hosts, of which 25 kB were retries because the hosts had just started. The search for deposits and for other copies' operations added 106 kB at the banks |
+| A restore of 130 operations without hosts | 0.4 to 0.6 s, and 1.7 MB |
+
+That test found three mistakes. A download of the proving key gave up at a relay's rate limit. A sync waited its whole timeout for two hung hosts before it asked the banks. The request for a position at the banks had a parameter that they refuse.
+
 ## Not done
 
-- Nothing is measured against the latency targets, on a slow link, or at full size. The machine was saturated by builds.
+- Nothing is measured against the latency targets, on a slow link, or at full size. No test has a committee change, a restart, a new directory or a bank that lies about a proving key.
 - The lookup of a state starts at the registration unless an earlier lookup has covered it. The core knows a later bound, the position of the previous state.
-- A shop locates each sale with one tile through a relay, which allows an address 100 requests a second by default.
+- A relay allows an address 100 requests a second by default. A payment takes about ten, and a shop locates each sale with at least one, so a payroll or a large shop needs a higher limit.
 - A host that starts while the freeze list changes in every block gets no first copy until that pauses.
 - The witness has no hold leaf, because no order creates one yet.
 - `Statistics` does not count direct connections to banks.

@@ -34,7 +34,8 @@ fn connect(network: &Network) -> SharedNetwork {
 async fn open_wallet(network: &Network, seed_byte: u8, mut options: Options) -> Wallet {
     let shared = connect(network);
     let circuit_version = shared.fetch_circuit(false).await.unwrap().circuit_version;
-    (options.prover, options.settings.max_delay_ms) = (Some(Arc::new(SimulatedProver { circuit_version })), 0);
+    options.prover = Some(Arc::new(SimulatedProver { circuit_version }));
+    options.settings.max_delay_ms = 0;
     Wallet::create_in_memory(&shared, &[seed_byte; 64], HOME_BANK, options).unwrap()
 }
 
@@ -68,6 +69,11 @@ async fn pays_without_reads_at_banks_and_despite_each_failure() {
     let mut network = Network::start().await;
     let (payer, payee) =
         tokio::join!(create_wallet(&network, 1, Options::default()), create_wallet(&network, 2, Options::default()));
+    let old_copies =
+        [open_wallet(&network, 1, Options::default()).await, open_wallet(&network, 1, Options::default()).await];
+    for copy in &old_copies {
+        copy.update_balance(SyncOptions::default()).await.unwrap();
+    }
     let count_reads = || {
         let statistics = payer.get_shared_network().get_statistics();
         statistics.sum_traffic("bank/").request_count - statistics.sum_traffic("bank/payments").request_count
@@ -78,11 +84,15 @@ async fn pays_without_reads_at_banks_and_despite_each_failure() {
     }
     assert!(payer.wait_for_deliveries(TIMEOUT).await);
     assert_eq!(count_reads(), initial_count, "{:?}", payer.get_shared_network().get_statistics());
-    let before = payee.get_shared_network().get_statistics();
-    let start = std::time::Instant::now();
     payee.sync(SyncOptions::default()).await.unwrap();
-    eprintln!("MEASURE sync {:?}\n{before:?}\n{:?}", start.elapsed(), payee.get_shared_network().get_statistics());
     assert_eq!(payee.get_status().available, 10_005);
+
+    // The first copy's id is a duplicate, and the second copy's state is spent.
+    let repeated = create_instruction(&payee, "payment 3");
+    let expected = payer.find_payment(repeated.id).await.unwrap().unwrap().reference;
+    assert_eq!(old_copies[0].pay(repeated).await.unwrap().payment.reference, expected);
+    old_copies[0].wait_for_operations().await;
+    check_payment(&old_copies[1], &payee, "old copy").await;
 
     network.cluster.pause_bank(BankId::ALL[0]);
     network.cluster.kill_bank(BankId::ALL[1]);
@@ -93,23 +103,18 @@ async fn pays_without_reads_at_banks_and_despite_each_failure() {
     };
     for names in [["relay-1", "host-1"], ["relay-2", "host-2"], ["host-1", "host-2"]] {
         send_signal(&network, names, Signal::STOP);
-        let start = std::time::Instant::now();
         check_payment(&payer, &payee, &names.concat()).await;
-        eprintln!("MEASURE {names:?} {:?}", start.elapsed());
         send_signal(&network, names, Signal::CONT);
     }
     for names in [["relay-1", "host-2"], ["relay-1", "host-1"], ["relay-1", "relay-2"]] {
         network.services.kill_services(|service| names.contains(&&*service.name));
-        let start = std::time::Instant::now();
         check_payment(&payer, &payee, &format!("killed {names:?}")).await;
-        eprintln!("MEASURE killed {names:?} {:?}", start.elapsed());
     }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
 async fn restores_payments_in_both_directions_without_hosts() {
-    #[allow(non_snake_case)]
-    let PAYMENT_COUNT: usize = std::env::var("COUNT").map_or(100, |count| count.parse().unwrap());
+    const PAYMENT_COUNT: usize = 100;
     let mut network = Network::start().await;
     let (payer, payee) =
         tokio::join!(create_wallet(&network, 1, Options::for_batch()), create_wallet(&network, 2, Options::default()));
@@ -119,9 +124,7 @@ async fn restores_payments_in_both_directions_without_hosts() {
     network.services.kill_services(|service| service.name.starts_with("host"));
     for (seed_byte, expected) in [(1, 10_000 - PAYMENT_COUNT), (2, 10_000 + PAYMENT_COUNT)] {
         let restored = open_wallet(&network, seed_byte, Options::default()).await;
-        let start = std::time::Instant::now();
         restored.update_balance(SyncOptions::default()).await.unwrap();
-        eprintln!("MEASURE restore {:?} {:?}", start.elapsed(), restored.get_shared_network().get_statistics());
         assert_eq!(restored.get_status().available, expected as u128);
         assert!(restored.list_history().await.unwrap().len() > PAYMENT_COUNT);
     }

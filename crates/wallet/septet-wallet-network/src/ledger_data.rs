@@ -16,7 +16,7 @@ use septet_proof::circuit::Circuit;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 
 /// The banks are asked too once the hosts have been silent for this many hedge delays. Two hedges fit that time.
 const FALLBACK_DELAY_FACTOR: u32 = 10;
@@ -114,13 +114,16 @@ impl SharedNetwork {
         let is_suspected = |name: &String| relays.is_suspected(&GatewayId::Host(name.clone()));
         let is_outage = hosts.list_hosts().iter().all(is_suspected);
         let factor = if is_outage { SUSPECTED_FALLBACK_DELAY_FACTOR } else { FALLBACK_DELAY_FACTOR };
-        let mut ask_hosts = pin!(ask_hosts(hosts));
+        let (mut ask_hosts, deadline) = (pin!(ask_hosts(hosts)), Instant::now() + self.get_timeout());
         match timeout(relays.get_hedge_delay() * factor + allowance, &mut ask_hosts).await {
             Ok(Ok(result)) => Ok(result),
             Ok(Err(_)) => ask_banks.await,
             Err(_) => tokio::select! {
-                Ok(result) = ask_hosts => Ok(result),
-                result = &mut ask_banks => result,
+                result = &mut ask_hosts => if result.is_ok() { result } else { ask_banks.await },
+                result = &mut ask_banks => match result {
+                    Err(error) => timeout_at(deadline, ask_hosts).await.ok().and_then(Result::ok).ok_or(error),
+                    result => result,
+                },
             },
         }
     }

@@ -1,12 +1,13 @@
 //! Downloads a proving key in parts, so that a slow or broken connection loses at most one.
 
+use crate::backoff::increase_repeat_delay;
 use crate::{Banks, NetworkError, Result, SharedNetwork, reject_response};
 use septet_api::{ApiClient, ClientError, endpoint::PROVING_KEY};
 use septet_crypto::{BankId, Digest};
 use septet_proof::ProvingKey;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 /// The sizes of parts, each of which nearly fills a size of responses through a relay.
 const PART_SIZES: [u32; 3] = [63 << 10, 255 << 10, 1_023 << 10];
@@ -50,11 +51,12 @@ async fn download_parts(
     report_progress: &impl Fn(u64, u64),
 ) -> Result<BTreeSet<BankId>> {
     let (mut sources, mut size_index, mut failure_count, mut slow_count) = (BTreeSet::new(), 0, 0, 0);
+    let (mut delay, mut progress_time) = (Duration::ZERO, Instant::now());
     loop {
         let (bank, offset, size, start) = (banks[0], bytes.len() as u64, PART_SIZES[size_index], Instant::now());
         match session.ask_bank(bank, |client| fetch_part(client, hash, offset, size)).await {
             Ok((total_size, part)) => {
-                failure_count = 0;
+                (failure_count, delay, progress_time) = (0, Duration::ZERO, Instant::now());
                 sources.insert(bank);
                 bytes.extend(part);
                 report_progress(bytes.len() as u64, total_size);
@@ -64,11 +66,14 @@ async fn download_parts(
             }
             Err(error) => {
                 failure_count += 1;
-                if failure_count == banks.len() {
+                if failure_count >= banks.len() && progress_time.elapsed() >= session.get_timeout() {
                     return Err(NetworkError::Unavailable(format!(
                         "no bank supplied the proving key; bank {bank}: {error}"
                     )));
                 }
+                // A relay limits the rate of each client.
+                delay = increase_repeat_delay(delay);
+                sleep(delay).await;
                 banks.rotate_left(1);
                 continue;
             }

@@ -25,6 +25,8 @@ const FORMER_HOST_TIME_MS: u64 = 3 * 86_400_000;
 const STRAGGLER_DELAY_FACTOR: u32 = 12;
 /// The same, if the others have failed recently.
 const SUSPECTED_STRAGGLER_DELAY_FACTOR: u32 = 2;
+/// The time that hosts get for a large page before the banks are asked too.
+const PAGE_ALLOWANCE: Duration = Duration::from_secs(2);
 /// A wallet without a working host decrypts the outputs that it has not seen, if there are at most this many.
 const MAX_FALLBACK_SCAN_COUNT: u64 = 1 << 16;
 
@@ -129,12 +131,12 @@ impl Network {
             if self.shared.get_hosts().is_err() {
                 self.shared.refresh_directory().await?;
             }
-            match self.read_mailboxes().await {
-                Ok(mail) => Ok(mail),
-                Err(error) => self.scan_new_outputs().await.map_err(|cause| {
-                    NetworkError::Unavailable(format!("{error}; the search at the banks failed too: {cause}"))
-                }),
-            }
+            let scan = async {
+                self.scan_new_outputs().await.map_err(|cause| {
+                    NetworkError::Unavailable(format!("no mailbox host answers, and the banks do not suffice: {cause}"))
+                })
+            };
+            self.shared.read_with_fallback(PAGE_ALLOWANCE, |_| self.read_mailboxes(), scan).await
         })
         .await
     }
