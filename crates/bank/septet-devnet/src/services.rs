@@ -6,7 +6,8 @@ use rand::CryptoRng;
 use septet_config::{SecretStore, files};
 use septet_crypto::BankId;
 use septet_ledger::{
-    BankEntry, DirectoryEntry, DirectoryProof, ResolutionAction, Role, ServiceDirectory, view::GetDirectory,
+    BankEntry, DirectoryEntry, DirectoryProof, ResolutionAction, Role, ServiceDirectory,
+    view::{GetCommitteeChanges, GetDirectory},
 };
 use septet_mailbox_host::HostConfig;
 use septet_oblivious::{KeyFile, get_time_ms};
@@ -154,14 +155,18 @@ impl Devnet {
     ///
     /// It starts a runtime, so it must not be called inside one.
     pub fn publish_directory(&mut self, directory: ServiceDirectory) -> Result<()> {
+        let mut committees = self.banks[0].committees.clone();
         let resolution = BankConnection::run(&self.banks[0], Role::Console, async |connection| {
             if connection.validator.run_query(GetDirectory, QUERY_TIMEOUT).await?.is_none() {
                 commit_resolution(&connection, &self.banks, |_| ResolutionAction::SetDirectory(directory)).await?;
             }
             let resolution = connection.validator.run_query(GetDirectory, QUERY_TIMEOUT).await?;
+            // Activating later rules on a ledger of version 0.1.0 has just added a committee.
+            let query = GetCommitteeChanges { first_epoch: committees.get_newest().get_epoch() };
+            committees.extend(connection.validator.run_query(query, QUERY_TIMEOUT).await?)?;
             resolution.context("the validator lacks the committed service directory")
         })?;
-        self.network.apply_changes(&self.banks[0].committees)?;
+        self.network.apply_changes(&committees)?;
         self.network.directory = Some(DirectoryProof::Resolution(resolution.into()));
         files::write_json(&self.get_network_path(), &self.network)
     }

@@ -110,11 +110,15 @@ impl Command {
     }
 }
 
+/// How long a finished command waits for the runtime's threads. Idle ones end at once.
+const SHUTDOWN_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(250);
+
 /// Runs an asynchronous command to completion.
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
     let result = runtime.block_on(command);
-    runtime.shutdown_background();
+    // A thread that has used SQLCipher frees its OpenSSL state when it ends, which crashes during the process's exit.
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     result
 }
 

@@ -58,7 +58,11 @@ fn check_orders(data: &ReleaseData) {
         data.run(&format!("order approve {} {}", get_order_id(data, "pending"), format_credentials(5, role)));
     }
     wait_for_commit(data, "pending");
-    assert_eq!(is_frozen("suspect"), true);
+    // The mailbox host that answers the wallet can be a few blocks behind the console.
+    let start = Instant::now();
+    while is_frozen("suspect") != true {
+        assert!(start.elapsed() < TIMEOUT, "the wallet does not show the freeze");
+    }
 }
 
 fn check_transfer_requests(data: &ReleaseData) {
