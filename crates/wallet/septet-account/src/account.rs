@@ -57,6 +57,10 @@ pub struct Balance {
     pub attempt_count: usize,
     /// The number of unabsorbed notes.
     pub note_count: usize,
+    /// The number of received payments that `total` includes, and that become notes once their positions are known.
+    pub unlocated_count: usize,
+    /// The number of outputs that another copy has received, and that this one has yet to read.
+    pub unread_output_count: usize,
     /// The number of receipts to deliver, outputs to read and aliases to record on the ledger.
     pub job_count: usize,
     /// Whether the wallet lacks some of the account's operations, so that `total` may be wrong.
@@ -233,6 +237,8 @@ impl Account {
             pending_count: self.payments.count_pending(),
             attempt_count: self.chains.list_attempts().count(),
             note_count: self.notes.count_notes(),
+            unlocated_count: self.jobs.count_unlocated_outputs(),
+            unread_output_count: self.jobs.count_unread_outputs(),
             job_count: self.jobs.count_jobs() + self.payments.unrecorded_aliases.len(),
             may_lack_payments: self.progress.may_lack_payments,
             is_restoring: self.progress.is_behind || !self.progress.is_imported,

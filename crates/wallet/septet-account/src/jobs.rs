@@ -60,6 +60,13 @@ impl Job {
         if let Self::LocateOutput { amount, .. } = *self { amount.into() } else { 0 }
     }
 
+    /// Returns the index of the job's counter in `Jobs::read_counts`.
+    fn get_count_index(&self) -> Option<usize> {
+        self.get_id()
+            .is_read()
+            .then(|| usize::from(matches!(self, Self::LocateOutput { receipt, .. } if !receipt.is_empty())))
+    }
+
     fn to_request(&self) -> Request {
         match self.clone() {
             Self::StoreReceipt { payee, receipt, .. } => Request::StoreReceipt { payee, receipt },
@@ -85,6 +92,8 @@ pub(crate) struct Jobs {
     /// The receipts and the reads.
     queues: [Queue; 2],
     unlocated_total: u128,
+    /// The numbers of the reads of outputs that the history lacks, and of those that it has.
+    read_counts: [usize; 2],
 }
 
 impl Jobs {
@@ -95,6 +104,21 @@ impl Jobs {
     /// Returns the sum of the received payments whose position is not known yet.
     pub fn get_unlocated_total(&self) -> u128 {
         self.unlocated_total
+    }
+
+    /// Returns the number of outputs that only another copy's snapshot or operation has named.
+    pub fn count_unread_outputs(&self) -> usize {
+        self.read_counts[0]
+    }
+
+    /// Returns the number of received payments whose position is not known yet.
+    pub fn count_unlocated_outputs(&self) -> usize {
+        self.read_counts[1]
+    }
+
+    fn subtract_job(&mut self, job: &Job) {
+        self.unlocated_total -= job.get_unlocated_amount();
+        job.get_count_index().inspect(|&index| self.read_counts[index] -= 1);
     }
 
     pub fn list_reads(&self) -> impl Iterator<Item = JobId> {
@@ -108,8 +132,9 @@ impl Jobs {
     pub fn load_job(&mut self, job: Job) {
         let id = job.get_id();
         self.unlocated_total += job.get_unlocated_amount();
+        job.get_count_index().inspect(|&index| self.read_counts[index] += 1);
         match self.jobs.insert(id, (job, 0)) {
-            Some((previous, _)) => self.unlocated_total -= previous.get_unlocated_amount(),
+            Some((previous, _)) => self.subtract_job(&previous),
             None => _ = self.queues[usize::from(id.is_read())].waiting.insert((0, id)),
         }
     }
@@ -122,7 +147,7 @@ impl Jobs {
 
     pub fn remove_job(&mut self, step: &mut Step, id: JobId) {
         if let Some((job, _)) = self.jobs.remove(&id) {
-            self.unlocated_total -= job.get_unlocated_amount();
+            self.subtract_job(&job);
             step.delete_working(WorkingKey::Job(id));
         }
     }

@@ -12,11 +12,13 @@ pub(crate) fn find_by_request_key(step: &mut Step, request_key: Key) -> Option<S
     step.read_index(IndexKey::RequestKey(request_key))
 }
 
-/// Returns the payment that has the request key of `id`, or else its caller key.
+/// Returns the payment that has the request key of `id`, or else its caller key, as either of its own keys.
 pub(crate) fn find_payment(step: &mut Step, id: PaymentId) -> Option<SentPayment> {
-    find_by_request_key(step, id.get_request_key()).or_else(|| {
-        let request_keys: Vec<Key> = step.read_list(IndexKey::CallerKey(id.get_caller_key()));
-        request_keys.into_iter().find_map(|request_key| find_by_request_key(step, request_key))
+    id.to_keys().into_iter().find_map(|key| {
+        find_by_request_key(step, key).or_else(|| {
+            let request_keys: Vec<Key> = step.read_list(IndexKey::CallerKey(key));
+            request_keys.into_iter().find_map(|request_key| find_by_request_key(step, request_key))
+        })
     })
 }
 

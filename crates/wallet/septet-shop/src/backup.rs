@@ -12,20 +12,22 @@ use std::{
 use anyhow::{Context as _, Result, bail, ensure};
 use rusqlite::{Connection, types::Value};
 use septet_config::files;
+use septet_wallet::{LOCK_FILE_NAME, RECORDS_FILE_NAME, SEED_FILE_NAME};
 use zeroize::Zeroizing;
 
 use crate::{DATABASE_FILE_NAME, TOKEN_FILE_NAME, database::open_connection};
 
-const WALLET_FILE_NAME: &str = "wallet.bin";
-/// Every command that changes a wallet locks this file.
-const LOCK_FILE_NAME: &str = "wallet.lock";
-/// The wallet file is read before the network file, so that the copy has every committee that the wallet has used.
-const FILE_NAMES: [&str; 4] = [WALLET_FILE_NAME, "network.json", "connection.json", TOKEN_FILE_NAME];
+/// They are read after the wallet's records, so that the network file has every committee that those have used.
+const FILE_NAMES: [&str; 4] = ["network.json", "connection.json", TOKEN_FILE_NAME, SEED_FILE_NAME];
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
 /// The interval is at least this multiple of the duration of the last update, which grows with the database.
 const INTERVAL_FACTOR: u32 = 10;
 
+/// Writes a copy of the wallet's records to a new file.
+pub type RecordsCopier = Box<dyn Fn(&Path) -> Result<()> + Send>;
+
 pub struct Backup {
+    copy_records: RecordsCopier,
     source_directory: PathBuf,
     directory: PathBuf,
     key: Zeroizing<[u8; 32]>,
@@ -33,6 +35,8 @@ pub struct Backup {
     connection: Connection,
     /// SQLite's `data_version` of `connection` before the last copy.
     copied_version: Option<i64>,
+    /// The log of the wallet's records before their last copy. Every transaction modifies it.
+    copied_log: Option<FileState>,
     /// The database in `directory` that was last checked or written.
     known_database: Option<FileState>,
     /// Excludes a server or a command that uses `directory` as its wallet, and another backup. Absent after a refusal.
@@ -69,17 +73,24 @@ fn count_missing_rows(previous: &Connection, current: &Connection, table: &str, 
 
 impl Backup {
     /// Writes the first copy of the open shop in `source_directory`, whose database has `key`.
-    pub fn create(source_directory: &Path, directory: &Path, key: Zeroizing<[u8; 32]>) -> Result<Self> {
+    pub fn create(
+        source_directory: &Path,
+        directory: &Path,
+        key: Zeroizing<[u8; 32]>,
+        copy_records: RecordsCopier,
+    ) -> Result<Self> {
         files::create_private_directory(directory)?;
         ensure!(directory.canonicalize()? != source_directory.canonicalize()?, "it is the wallet's own directory");
         let connection = septet_database::open_encrypted(&source_directory.join(DATABASE_FILE_NAME), &key)?;
         let (source_directory, directory) = (source_directory.to_owned(), directory.to_owned());
         let mut backup = Self {
+            copy_records,
             source_directory,
             directory,
             key,
             connection,
             copied_version: None,
+            copied_log: None,
             known_database: None,
             lock: None,
         };
@@ -102,7 +113,7 @@ impl Backup {
         if self.has_lock()? && (database.is_none() || database == self.known_database) {
             return Ok(());
         }
-        (self.lock, self.copied_version) = (None, None);
+        (self.lock, self.copied_version, self.copied_log) = (None, None, None);
         let lock = File::create(self.directory.join(LOCK_FILE_NAME))?;
         match lock.try_lock() {
             Err(TryLockError::WouldBlock) => bail!("another process is using it"),
@@ -117,7 +128,7 @@ impl Backup {
     fn check_previous_content(&self) -> Result<()> {
         let path = self.directory.join(DATABASE_FILE_NAME);
         if !path.try_exists()? {
-            ensure!(!self.directory.join(WALLET_FILE_NAME).try_exists()?, "it holds a wallet that is no shop's backup");
+            ensure!(!self.directory.join(SEED_FILE_NAME).try_exists()?, "it holds a wallet that is no shop's backup");
             return Ok(());
         }
         let previous_connection = open_connection(&path, &self.key)?;
@@ -131,29 +142,44 @@ impl Backup {
         septet_database::close_database(previous_connection)
     }
 
-    /// Replaces each file that has changed, atomically. A shop accepts files of different ages.
+    /// Replaces each file that has changed, atomically.
+    ///
+    /// The copy of the wallet's records is never older than that of the database, so it has the event at the database's
+    /// feed cursor, and every payment before the database's search cursor.
     fn update_files(&mut self) -> Result<()> {
         self.check_directory()?;
+        let staging_directory = self.directory.join(".staging");
+        // An interrupted update leaves it. If it stays, the copy fails.
+        fs::remove_dir_all(&staging_directory).ok();
+        fs::create_dir(&staging_directory)?;
+        let [(staged_database_path, database_path), (staged_records_path, records_path)] =
+            [DATABASE_FILE_NAME, RECORDS_FILE_NAME]
+                .map(|name| (staging_directory.join(name), self.directory.join(name)));
         let version = self.connection.pragma_query_value(None, "data_version", |row| row.get(0))?;
-        let database_path = self.directory.join(DATABASE_FILE_NAME);
-        if self.copied_version != Some(version) || !database_path.try_exists()? {
-            let staging_directory = self.directory.join(".staging");
-            // An interrupted update leaves it. If it stays, the copy fails.
-            fs::remove_dir_all(&staging_directory).ok();
-            fs::create_dir(&staging_directory)?;
-            let staging_path = staging_directory.join(DATABASE_FILE_NAME);
-            septet_database::copy_database(&self.connection, &staging_path, &self.key)?;
-            let staged_database = read_file_state(&staging_path)?;
+        let is_database_outdated = self.copied_version != Some(version) || !database_path.try_exists()?;
+        if is_database_outdated {
+            septet_database::copy_database(&self.connection, &staged_database_path, &self.key)?;
+        }
+        let log = read_file_state(&self.source_directory.join(format!("{RECORDS_FILE_NAME}-wal")))?;
+        if is_database_outdated || log.is_none() || log != self.copied_log || !records_path.try_exists()? {
+            (self.copy_records)(&staged_records_path)?;
             self.check_directory()?;
-            fs::rename(staging_path, database_path)?;
+            fs::rename(staged_records_path, records_path)?;
+            File::open(&self.directory)?.sync_all()?;
+            self.copied_log = log;
+        }
+        if is_database_outdated {
+            let staged_database = read_file_state(&staged_database_path)?;
+            self.check_directory()?;
+            fs::rename(staged_database_path, database_path)?;
             self.known_database = staged_database;
-            fs::remove_dir_all(staging_directory)?;
             File::open(&self.directory)?.sync_all()?;
             self.copied_version = Some(version);
         }
-        let contents = FILE_NAMES.map(|name| files::read_file(&self.source_directory.join(name)).map(Zeroizing::new));
-        for (name, content) in FILE_NAMES.into_iter().zip(contents).rev() {
-            let (path, content) = (self.directory.join(name), content?);
+        fs::remove_dir_all(staging_directory)?;
+        for name in FILE_NAMES {
+            let (path, content) = (self.directory.join(name), files::read_file(&self.source_directory.join(name))?);
+            let content = Zeroizing::new(content);
             if fs::read(&path).map(Zeroizing::new).ok().as_ref() != Some(&content) {
                 self.check_directory()?;
                 files::write_private_file(&path, &content)?;

@@ -6,13 +6,18 @@ use anyhow::{Context as _, anyhow, ensure};
 use rusqlite::{Connection, Transaction};
 use tokio::sync::{SetOnce, mpsc, oneshot};
 
-use crate::error::{ApiError, ErrorCode, Result};
+use crate::{
+    error::{ApiError, ErrorCode, Result},
+    records::transfers::add_missing_keys,
+};
 
 /// Element `n` converts schema version `n` to the next.
 pub(crate) const MIGRATIONS: [&str; 3] =
     [include_str!("schema.sql"), include_str!("schema_2.sql"), include_str!("schema_3.sql")];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 const MAX_QUEUED_OPERATIONS: usize = 1024;
+/// It exceeds the number of the shop's statements.
+const STATEMENT_CACHE_CAPACITY: usize = 64;
 
 /// Sends an operation's result, given that of the commit.
 type Reply = Box<dyn FnOnce(Result<()>)>;
@@ -39,11 +44,16 @@ fn open_migrated_connection(path: &Path, key: &[u8; 32]) -> anyhow::Result<Conne
     })?;
     ensure!(version <= SCHEMA_VERSION, "the schema version is {version}, expected at most {SCHEMA_VERSION}");
     connection.execute_batch("PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY")?;
-    for migration in &MIGRATIONS[version as usize..] {
+    if version < SCHEMA_VERSION {
+        // A migration replaces a table to which others refer.
+        connection.pragma_update(None, "foreign_keys", false)?;
         let transaction = connection.transaction()?;
-        transaction.execute_batch(migration)?;
+        transaction.execute_batch(&MIGRATIONS[version as usize..].concat())?;
+        add_missing_keys(&transaction)?;
         transaction.commit()?;
+        connection.pragma_update(None, "foreign_keys", true)?;
     }
+    connection.set_prepared_statement_cache_capacity(STATEMENT_CACHE_CAPACITY);
     Ok(connection)
 }
 

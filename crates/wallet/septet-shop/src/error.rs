@@ -7,6 +7,7 @@ use axum::{
     http::{StatusCode, header},
     response::{IntoResponse, Response},
 };
+use septet_wallet::WalletError;
 use serde::Serialize;
 use utoipa::{
     ToSchema,
@@ -46,6 +47,18 @@ impl ErrorCode {
 impl From<rusqlite::Error> for ApiError {
     fn from(error: rusqlite::Error) -> Self {
         ErrorCode::StorageFailure.with_message(format_args!("cannot use the shop's database: {error}"))
+    }
+}
+
+impl From<WalletError> for ApiError {
+    fn from(error: WalletError) -> Self {
+        ErrorCode::StorageFailure.with_message(error)
+    }
+}
+
+impl From<ApiError> for WalletError {
+    fn from(error: ApiError) -> Self {
+        Self::Storage(error.message)
     }
 }
 

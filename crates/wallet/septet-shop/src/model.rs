@@ -70,7 +70,7 @@ pub struct Payment {
     pub completes_request: bool,
 }
 
-/// Payments in the order in which the shop found them.
+/// Payments in ledger order.
 #[derive(Clone, Debug, Serialize, ToSchema)]
 pub struct PaymentPage {
     pub payments: Vec<Payment>,
@@ -116,8 +116,8 @@ pub struct Failure {
     pub message: String,
 }
 
-impl From<&septet_first_circuit::WalletError> for Failure {
-    fn from(error: &septet_first_circuit::WalletError) -> Self {
+impl From<&septet_wallet::WalletError> for Failure {
+    fn from(error: &septet_wallet::WalletError) -> Self {
         Self { code: error.get_code().to_owned(), message: error.to_string() }
     }
 }
@@ -141,28 +141,31 @@ pub struct Transfer {
     /// The value of [`NewRefund::confirm_new`].
     #[serde(skip)]
     pub is_confirmed: bool,
+    /// Whether a restart of the ledger has lost the payment of this pending transfer.
+    #[serde(skip)]
+    pub is_lost: bool,
 }
 
 /// The state of the wallet.
 #[derive(Clone, Debug, Default, Serialize, ToSchema)]
 pub struct Status {
-    /// Whether the shop can issue requests, and has looked for payments within the last 30 seconds.
+    /// Whether the shop has looked for payments at the banks within the last 30 seconds.
     pub is_ready: bool,
     /// The ISO 4217 code.
     pub currency: String,
     /// The number of digits of a minor unit, such as 2 for cents.
     pub decimals: u8,
-    /// The balance, which can lag the reported payments by one round of merges.
+    /// The balance, without the transfers that the wallet is paying.
     pub available_minor_units: u128,
-    /// The backlog of notes to merge. Each costs one proof.
+    /// The number of received notes that the account has yet to absorb. One proof absorbs 16.
     pub unmerged_note_count: usize,
-    /// The number of requests that the shop can issue without any bank.
+    /// The number of requests that the shop can issue without any bank. There is no limit, so it is always 2147483647.
     pub reserved_request_count: usize,
-    /// Whether a court order keeps the account from paying, and so from merging.
+    /// Whether a court order keeps the account from paying.
     pub is_frozen: bool,
-    /// Whether the wallet is reading the payments that its file lacks. It reserves no request and pays nothing meanwhile.
+    /// Whether the wallet is reading the payments that its file lacks. Meanwhile the shop sells, but lists and pays nothing.
     pub is_restoring: bool,
-    /// The number of the ledger's outputs through which the restore has yet to follow those payments, once it is known.
+    /// The number of received payments that the restore has found and has yet to read.
     pub restore_remaining_output_count: Option<u64>,
     /// The time up to which payments have been looked for.
     pub synced_time_ms: Option<u64>,

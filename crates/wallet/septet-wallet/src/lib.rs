@@ -27,12 +27,15 @@ pub use prover::Prover;
 pub use reader::WalletReader;
 pub use septet_account::{
     Destination, Failure, HistoryEntry, Instruction, MAX_REQUEST_LIFETIME, Memo, Mnemonic, Payee, PaymentGroup,
-    PaymentId, PaymentRequest, ProofTask, Receipt, ReceivedKind, ReceivedPayment, SentPayment, Settings, Terms,
-    derive_home_bank, generate_mnemonic, generate_mnemonic_for_bank, parse_mnemonic,
+    PaymentId, PaymentLabel, PaymentRequest, ProofTask, Receipt, ReceivedKind, ReceivedPayment, RequestTag,
+    SentPayment, Settings, Terms, derive_home_bank, generate_mnemonic, generate_mnemonic_for_bank, parse_mnemonic,
 };
-pub use septet_wallet_network::{ConnectionSettings, DelayHandler, SharedNetwork};
+pub use septet_wallet_network::{ConnectionSettings, DelayHandler, SearchCursor, SharedNetwork};
 pub use state::Status;
-pub use wallet::{BatchError, BatchReport, ImportedReceipt, Options, Paid, RequestWatcher, SyncOptions, Wallet};
+pub use wallet::{
+    Backlog, BatchError, BatchReport, ImportedReceipt, Options, Paid, RequestSearch, RequestWatcher, SyncOptions,
+    Wallet,
+};
 
 type Result<T, E = WalletError> = std::result::Result<T, E>;
 

@@ -151,8 +151,7 @@ fn create_input_error(cause: impl Display) -> WalletError {
 }
 
 fn attach_error_code(error: anyhow::Error) -> anyhow::Error {
-    let shop_code = error.downcast_ref::<septet_first_circuit::WalletError>().map(|cause| cause.get_code());
-    let code = match error.downcast_ref::<WalletError>().map(WalletError::get_code).or(shop_code) {
+    let code = match error.downcast_ref::<WalletError>().map(WalletError::get_code) {
         Some(code) => code,
         None if error.is::<DecodeError>() || error.is::<AmountError>() || error.is::<TableError>() => "invalid_input",
         None => return error,

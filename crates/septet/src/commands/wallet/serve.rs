@@ -6,6 +6,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use septet_ledger::Beneficiary;
 use septet_process::{install_logging, wait_for_stop_signal};
 use septet_shop::{ShopServer, TOKEN_FILE_NAME};
+use septet_wallet::Options;
 use serde_json::json;
 use std::{net::SocketAddr, path::PathBuf, str::FromStr as _};
 
@@ -30,7 +31,7 @@ impl Serve {
         // Each long poll holds a file descriptor, and the wallet needs some for its own files.
         let limit = getrlimit(Resource::Nofile);
         setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).ok();
-        let wallet = septet_first_circuit::Wallet::open(&context.directory, &context.read_passphrase()?)?;
+        let wallet = context.open_wallet(Options::for_shop())?;
         let mut server = ShopServer::open(wallet, &context.directory, self.listen, beneficiary)?;
         if let Some(backup_directory) = &self.backup_directory {
             server.start_backup(&context.directory, backup_directory)?;

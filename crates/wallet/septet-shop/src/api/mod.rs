@@ -86,8 +86,8 @@ async fn check_token(State(token): State<Arc<Token>>, request: Request, next: Ne
 
 /// Returns the balance, the backlog of unmerged notes and the wallet's health.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Success", body = Status), ApiError))]
-async fn get_status(State(shop): ShopState) -> Json<Status> {
-    Json(shop.get_status())
+async fn get_status(State(shop): ShopState) -> Result<Json<Status>> {
+    Ok(Json(shop.read_status().await?))
 }
 
 #[cfg(test)]

@@ -3,8 +3,10 @@
 use std::time::Duration;
 
 use axum::{Json, extract::State};
-use septet_first_circuit::Memo;
+use septet_crypto::Amount;
+use septet_wallet::Memo;
 use serde::Deserialize;
+use tokio::time::Instant;
 use utoipa::IntoParams;
 
 use super::{
@@ -15,13 +17,12 @@ use crate::{
     error::{ApiError, ErrorCode, Result},
     model::{MAX_LIFETIME_SECONDS, NewRequest, PaymentPage, Request, RequestStatus},
     records::{payments, requests},
-    state::Topic,
+    topics::Topic,
 };
 
-/// How long a new request waits for an empty pool to be refilled. On a busy ledger, the random delays of the sync and
-/// the payments that precede a refill can add up to 30 s.
-const POOL_TIMEOUT: Duration = Duration::from_secs(45);
-const MAX_PAGE_SIZE: u32 = 1000;
+/// The longest time for which a call waits until the payments that were stored before it are listed.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_PAGE_SIZE: usize = 1000;
 
 /// Issues a payment request. Repeating the call returns the same request.
 #[utoipa::path(
@@ -36,26 +37,14 @@ pub async fn put_request(
     check_amount(terms.minor_units)?;
     check_range("expires_in_seconds", terms.expires_in_seconds, 1..=MAX_LIFETIME_SECONDS)?;
     let memo: Memo = terms.memo.parse().map_err(|error| create_input_error(format_args!("invalid memo: {error}")))?;
-    let insert_request = || {
-        let input = (shop.clone(), id.clone(), terms.clone(), memo.clone());
-        shop.database.run_operation(move |connection| {
-            let (shop, id, terms, memo) = input;
-            let request = requests::insert_request(connection, &id, &terms, shop.get_synced_time_ms(), || {
-                let time_ms = shop.estimate_ledger_time_ms()?;
-                let mut pool = shop.pool.lock();
-                if pool.count_missing_requests(time_ms / 1000) > 0 {
-                    shop.spender_signal.notify_one();
-                }
-                pool.issue_request(&terms, memo, time_ms)
-            })?;
-            request.map(|request| shop.committed_refunds.lock().complete_sum(connection, request, None)).transpose()
+    let state = shop.clone();
+    let insert_request = move |connection: &_| {
+        requests::insert_request(connection, &id, &terms, state.get_synced_time_ms(), || {
+            let expiry_seconds = state.estimate_ledger_time_ms() / 1000 + terms.expires_in_seconds;
+            state.wallet.generate_request(Some(Amount(terms.minor_units)), memo, expiry_seconds)
         })
     };
-    let request = shop.wait_for_value(Topic::Pool, POOL_TIMEOUT, insert_request, Option::is_some).await?;
-    request.map(Json).ok_or_else(|| {
-        let cause = shop.get_status().describe_delay();
-        ErrorCode::Unavailable.with_message(format_args!("no request is reserved: {cause}"))
-    })
+    shop.database.run_operation(insert_request).await.map(Json)
 }
 
 /// Returns a request, and optionally waits until it is paid.
@@ -64,18 +53,18 @@ pub async fn put_request(
     responses((status = 200, description = "Success", body = Request), ApiError)
 )]
 pub async fn get_request(State(shop): ShopState, Id { id }: Id, Query(wait): Query<Wait>) -> Result<Json<Request>> {
-    let load_request = || {
-        let (state, id) = (shop.clone(), id.clone());
-        let time_ms = shop.get_synced_time_ms();
-        shop.database.run_operation(move |connection| {
-            let request = requests::load_request(connection, &id, time_ms)?;
-            state.committed_refunds.lock().complete_sum(connection, request, None)
-        })
-    };
-    let is_final = |request: &Request| matches!(request.status, RequestStatus::Paid | RequestStatus::Expired);
-    shop.wait_for_value(Topic::Request(id.clone()), to_timeout(wait.wait_seconds)?, load_request, is_final)
-        .await
-        .map(Json)
+    let mut subscription = shop.topics.subscribe(Topic::Request(id.clone()), to_timeout(wait.wait_seconds)?);
+    loop {
+        let (id, time_ms) = (id.clone(), shop.get_synced_time_ms());
+        let request = shop.database.run_operation(move |connection| requests::load_request(connection, &id, time_ms));
+        let request = request.await?;
+        if matches!(request.status, RequestStatus::Paid | RequestStatus::Expired) || subscription.has_expired() {
+            return Ok(Json(request));
+        }
+        if let Some(paid_request) = subscription.wait_for_change().await? {
+            return Ok(Json(paid_request));
+        }
+    }
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -96,18 +85,36 @@ pub struct PaymentQuery {
     responses((status = 200, description = "Success", body = PaymentPage), ApiError)
 )]
 pub async fn list_payments(State(shop): ShopState, Query(query): Query<PaymentQuery>) -> Result<Json<PaymentPage>> {
-    let load_page = || {
-        let after = query.after.clone().filter(|reference| !reference.is_empty());
-        let start_delay = (shop.get_synced_time_ms() == 0).then(|| shop.get_status().describe_delay());
-        shop.database.run_operation(move |connection| {
-            match (payments::list_payments(connection, after.as_deref(), MAX_PAGE_SIZE), start_delay) {
-                (Err(error), Some(cause)) if error.code == ErrorCode::NotFound => Err(ErrorCode::Unavailable
-                    .with_message(format_args!("the shop has yet to look for the payment in `after`: {cause}"))),
-                (result, _) => result,
-            }
-        })
-    };
-    let timeout = to_timeout(query.wait_seconds)?;
-    let payments = shop.wait_for_value(Topic::Payments, timeout, load_page, |payments| !payments.is_empty()).await?;
-    Ok(Json(PaymentPage { payments }))
+    let (start, timeout) = (Instant::now(), to_timeout(query.wait_seconds)?);
+    let mut subscription = shop.topics.subscribe(Topic::Payments, timeout);
+    let mut last_number = None;
+    loop {
+        let (after, is_complete) = (query.after.clone().filter(|reference| !reference.is_empty()), shop.is_listing());
+        let load_page = move |connection: &_| {
+            let page = match payments::list_payments(connection, after.as_deref(), MAX_PAGE_SIZE) {
+                Err(error) if error.code == ErrorCode::NotFound && !is_complete => None,
+                result => result?,
+            };
+            Ok((page, payments::find_unlisted_range(connection)?))
+        };
+        let (page, (first_unlisted_number, stored_number)) = shop.database.run_operation(load_page).await?;
+        // A caller that has seen a request as paid finds its payment here, although that is listed some seconds later.
+        let last_number = *last_number.get_or_insert(stored_number);
+        let is_behind = first_unlisted_number.is_some_and(|number| Some(number) <= last_number);
+        subscription.deadline = start + if is_behind { timeout.max(LISTING_TIMEOUT) } else { timeout };
+        let is_final =
+            |count| count == MAX_PAGE_SIZE || count > 0 && (!is_behind || start.elapsed() >= LISTING_TIMEOUT);
+        if subscription.has_expired() || page.as_ref().is_some_and(|payments| is_final(payments.len())) {
+            let Some(payments) = page else {
+                let cause = shop.read_status().await?.describe_delay();
+                let message = format!("the shop has yet to look for the payment in `after`: {cause}");
+                return Err(ErrorCode::Unavailable.with_message(message));
+            };
+            return Ok(Json(PaymentPage { payments }));
+        }
+        if page.is_some_and(|payments| !payments.is_empty()) {
+            subscription.deadline = start + LISTING_TIMEOUT;
+        }
+        subscription.wait_for_change().await?;
+    }
 }

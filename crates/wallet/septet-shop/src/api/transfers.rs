@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{Json, extract::State};
 use septet_crypto::Amount;
-use septet_first_circuit::{Instruction, PaymentRequest};
+use septet_wallet::{Instruction, PaymentRequest};
 
 use super::{
     ShopState,
@@ -14,7 +14,8 @@ use crate::{
     error::{ApiError, ErrorCode, Result},
     model::{NewRefund, NewWithdrawal, Transfer, TransferStatus},
     records::transfers::{TransferKind, find_repeated_transfer, find_transfer, insert_transfer},
-    state::{Shop, Topic},
+    state::Shop,
+    topics::Topic,
 };
 
 async fn wait_for_transfer(shop: &Shop, kind: TransferKind, id: &str, wait: Wait) -> Result<Json<Transfer>> {
@@ -26,25 +27,32 @@ async fn wait_for_transfer(shop: &Shop, kind: TransferKind, id: &str, wait: Wait
             })
         })
     };
-    let is_final = |transfer: &Transfer| transfer.status != TransferStatus::Pending;
-    shop.wait_for_value(Topic::Transfer(id.to_owned()), to_timeout(wait.wait_seconds)?, load_transfer, is_final)
-        .await
-        .map(Json)
+    let mut subscription = shop.topics.subscribe(Topic::Transfer(id.to_owned()), to_timeout(wait.wait_seconds)?);
+    loop {
+        let transfer = load_transfer().await?;
+        if transfer.status != TransferStatus::Pending || subscription.has_expired() {
+            return Ok(Json(transfer));
+        }
+        subscription.wait_for_change().await?;
+    }
 }
 
 async fn start_transfer(shop: &Arc<Shop>, transfer: Transfer) -> Result<Json<Transfer>> {
     check_amount(transfer.minor_units)?;
     let state = shop.clone();
-    let operation = shop.database.run_operation(move |connection| {
-        if transfer.get_kind() == TransferKind::Withdrawal && state.beneficiary.is_none() {
-            let error = ErrorCode::WithdrawalsDisabled.with_message("start `septet wallet serve` with --beneficiary");
-            return find_repeated_transfer(connection, &transfer)?.ok_or(error);
-        }
-        insert_transfer(connection, transfer, &state.committed_refunds.lock())
-    });
-    let transfer = operation.await?;
-    shop.spender_signal.notify_one();
-    Ok(Json(transfer))
+    shop.database
+        .run_operation(move |connection| {
+            if transfer.get_kind() == TransferKind::Withdrawal && state.beneficiary.is_none() {
+                let error =
+                    ErrorCode::WithdrawalsDisabled.with_message("start `septet wallet serve` with --beneficiary");
+                return find_repeated_transfer(connection, &transfer)?.ok_or(error);
+            }
+            // The caller may disconnect before the commit. The payer's query returns only after it.
+            state.payer_signal.notify_one();
+            insert_transfer(connection, transfer)
+        })
+        .await
+        .map(Json)
 }
 
 /// Starts a refund, which is paid once however often the call is repeated. Only a failed refund can get new terms.

@@ -12,8 +12,8 @@ fn write_shop(directory: &Path, request_count: u32, content: &str) {
     FILE_NAMES.iter().for_each(|name| fs::write(directory.join(name), content).unwrap());
     let connection = open_connection(&directory.join(DATABASE_FILE_NAME), &KEY).unwrap();
     let sql = "INSERT OR IGNORE INTO requests
-                   (id, request_index, tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds)
-               VALUES (?1, ?1, CAST(?1 AS BLOB), '', 1, '', 1, 1)";
+                   (id, tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds)
+               VALUES (?1, CAST(?1 AS BLOB), '', 1, '', 1, 1)";
     for index in 0..request_count {
         connection.execute(sql, [index]).unwrap();
     }
@@ -25,7 +25,7 @@ fn start_backup(root: &TempDir, request_count: u32) -> (Backup, [PathBuf; 3]) {
     let paths = ["shop", "backup", "disk"].map(|name| root.path().join(name));
     write_shop(&paths[0], 1, "shop");
     write_shop(&paths[2], request_count, "disk");
-    (Backup::create(&paths[0], &paths[1], KEY.into()).unwrap(), paths)
+    (Backup::create(&paths[0], &paths[1], KEY.into(), Box::new(|path| Ok(fs::write(path, "records")?))).unwrap(), paths)
 }
 
 fn replace_directory(directory: &Path, replacement: &Path) {
@@ -54,7 +54,7 @@ fn keeps_a_later_mounted_copy_with_requests_that_the_shop_lacks() {
     write_shop(&shop, 2, "shop");
     assert_update_fails(&mut backup, "it has 1 requests");
     assert_eq!(count_requests(&directory), 3);
-    assert_eq!(fs::read(directory.join(WALLET_FILE_NAME)).unwrap(), b"disk");
+    assert_eq!(fs::read(directory.join(SEED_FILE_NAME)).unwrap(), b"disk");
 }
 
 #[test]
@@ -75,7 +75,7 @@ fn keeps_a_later_mounted_wallet() {
     fs::remove_file(disk.join(DATABASE_FILE_NAME)).unwrap();
     replace_directory(&directory, &disk);
     assert_update_fails(&mut backup, "no shop's backup");
-    assert_eq!(fs::read(directory.join(WALLET_FILE_NAME)).unwrap(), b"disk");
+    assert_eq!(fs::read(directory.join(SEED_FILE_NAME)).unwrap(), b"disk");
 }
 
 #[test]

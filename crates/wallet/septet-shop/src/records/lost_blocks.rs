@@ -1,69 +1,58 @@
 //! The rows that a restart of the ledger has made false by losing their blocks.
 
-use std::collections::HashSet;
+use rusqlite::Connection;
+use septet_ledger::{PaymentReference, Restart};
+use septet_wallet::HistoryEntry;
 
-use rusqlite::{Connection, Error::FromSqlConversionFailure, OptionalExtension as _, Row, types::Type};
-use septet_crypto::{decode, encode};
-use septet_first_circuit::WalletError;
-use septet_ledger::{BlockPosition, PaymentReference};
-
-use super::payments::add_payment;
+use super::{
+    cursors::{RestartCursor, load_cursor, store_cursor},
+    payments::delete_payment,
+};
 use crate::error::Result;
 
-pub fn store_position(connection: &Connection, position: BlockPosition) -> Result<()> {
-    connection.prepare_cached("REPLACE INTO block_position VALUES (0, ?)")?.execute([encode(&position)])?;
+/// Returns whether one of `restarts` has lost the entry `reference` in the block with `time_ms`.
+pub fn is_lost(restarts: &[Restart], reference: PaymentReference, time_ms: u64) -> bool {
+    restarts.iter().any(|restart| {
+        time_ms < restart.time_ms
+            && reference.sequence >= restart.first_uncertain_sequence
+            && !restart.block_times_ms.contains(&time_ms)
+    })
+}
+
+/// Makes the transfer with the payment `reference` pending again, because anyone can submit that payment once more.
+fn discard_sent_payment(connection: &Connection, reference: &str, time_ms: u64) -> Result<()> {
+    connection.execute("DELETE FROM refund_payments WHERE (reference, time_ms) = (?, ?)", (reference, time_ms))?;
+    let sql = "UPDATE transfers SET reference = NULL, claim = NULL, time_ms = NULL, is_lost = 1
+        WHERE reference = ?1 AND coalesce(time_ms, ?2) = ?2";
+    if connection.execute(sql, (reference, time_ms))? > 0 {
+        tracing::warn!(reference, "a restart of the ledger has lost a transfer");
+    }
     Ok(())
 }
 
-pub fn load_position(connection: &Connection) -> Result<Option<BlockPosition>> {
-    let read_row = |row: &Row<'_>| {
-        let to_error = |error| FromSqlConversionFailure(0, Type::Blob, Box::new(error));
-        decode(&row.get::<_, Vec<u8>>(0)?).map_err(to_error)
+pub fn discard_entry(connection: &Connection, entry: &HistoryEntry) -> Result<()> {
+    let discard = if matches!(entry, HistoryEntry::Sent(_)) { discard_sent_payment } else { delete_payment };
+    discard(connection, &entry.get_reference().to_string(), entry.get_time_ms())
+}
+
+/// Discards what new ones among `restarts` have lost, which an older copy of the wallet does not report. Returns whether
+/// any is new.
+pub fn apply_restarts(connection: &Connection, restarts: &[Restart]) -> Result<bool> {
+    let RestartCursor(applied_time_ms) = load_cursor(connection)?;
+    let Some(newest) = restarts.last().filter(|restart| restart.time_ms > applied_time_ms) else { return Ok(false) };
+    let list_lost_rows = |table: &str| -> Result<Vec<(String, u64)>> {
+        let mut statement = connection.prepare(&format!("SELECT reference, time_ms FROM {table} WHERE time_ms < ?"))?;
+        let is_kept = |(reference, time_ms): &(String, u64)| {
+            !reference.parse().is_ok_and(|reference| is_lost(restarts, reference, *time_ms))
+        };
+        let rows = statement.query_map([newest.time_ms], |row| row.try_into())?;
+        Ok(rows.filter(|row| !row.as_ref().is_ok_and(is_kept)).collect::<Result<_, _>>()?)
     };
-    Ok(connection.query_one("SELECT content FROM block_position", [], read_row).optional()?)
-}
-
-/// Deletes the payments up to `end_time_ms` that the restored wallet's `references` lack, and fails the `lost_transfers`.
-/// If those `may_commit` again, they become pending instead.
-pub fn discard_lost_entries(
-    connection: &Connection,
-    references: &HashSet<String>,
-    end_time_ms: u64,
-    lost_transfers: &[PaymentReference],
-    may_commit: bool,
-) -> Result<()> {
-    let mut statement = connection.prepare("SELECT reference, request_id FROM payments WHERE time_ms <= ?")?;
-    let payments: Vec<(String, Option<String>)> =
-        statement.query_map([end_time_ms], |row| row.try_into())?.collect::<Result<_, _>>()?;
-    for (reference, request_id) in payments.into_iter().filter(|(reference, _)| !references.contains(reference)) {
-        tracing::warn!(reference, ?request_id, "a restart of the ledger has lost a received payment");
-        connection.execute("DELETE FROM payments WHERE reference = ?", [reference])?;
-        request_id.map(|id| recount_payments(connection, &id)).transpose()?;
+    for (reference, time_ms) in list_lost_rows("payments")? {
+        delete_payment(connection, &reference, time_ms)?;
     }
-    let sql =
-        "UPDATE transfers SET reference = NULL, claim = NULL, error_code = ?, error_message = ? WHERE reference = ?";
-    for reference in lost_transfers {
-        let message = format!("a restart of the ledger has lost the payment {reference}");
-        let (code, message) = (!may_commit).then_some((WalletError::LostBlocks.get_code(), message)).unzip();
-        connection.prepare_cached(sql)?.execute((code, message, reference.to_string()))?;
+    for (reference, time_ms) in [list_lost_rows("transfers")?, list_lost_rows("refund_payments")?].concat() {
+        discard_sent_payment(connection, &reference, time_ms)?;
     }
-    Ok(())
-}
-
-/// Computes the total of the request `id` again, and which of its payments completes it.
-fn recount_payments(connection: &Connection, id: &str) -> Result<()> {
-    let requested_amount: u64 =
-        connection.query_one("SELECT minor_units FROM requests WHERE id = ?", [id], |row| row.get(0))?;
-    let mut statement =
-        connection.prepare_cached("SELECT number, minor_units FROM payments WHERE request_id = ? ORDER BY number")?;
-    let payments: Vec<(i64, i64)> = statement.query_map([id], |row| row.try_into())?.collect::<Result<_, _>>()?;
-    let mut total = 0;
-    for (number, amount) in payments {
-        let completes_request;
-        (total, completes_request) = add_payment(total, amount.cast_unsigned(), requested_amount);
-        connection
-            .execute("UPDATE payments SET completes_request = ? WHERE number = ?", (completes_request, number))?;
-    }
-    connection.execute("UPDATE requests SET received_minor_units = ? WHERE id = ?", (total, id))?;
-    Ok(())
+    store_cursor(connection, &RestartCursor(newest.time_ms)).map(|()| true)
 }

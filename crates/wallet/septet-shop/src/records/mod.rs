@@ -1,5 +1,6 @@
 //! The rules and queries of the shop's tables.
 
+pub mod cursors;
 pub mod lost_blocks;
 pub mod payments;
 pub mod refunds;

@@ -1,124 +1,86 @@
-//! The limit on a sale's refunds. It counts the wallet's payments too, which an old copy of the database lacks.
+//! The limit on a sale's refunds. It counts the wallet's payments too, which an old copy of `transfers` lacks.
 
-use std::collections::{HashMap, HashSet};
+use rusqlite::Connection;
+use septet_crypto::encode;
+use septet_wallet::{Destination, PaymentGroup, PaymentLabel, SentPayment};
 
-use rusqlite::{Connection, Params, Row};
-use septet_first_circuit::{PaymentGroup, PaymentId};
-use septet_ledger::PaymentReference;
-
-use super::{requests::load_request, transfers::TransferKind};
+use super::{requests::load_request, transfers::find_transfer};
 use crate::{
     error::{ErrorCode, Result},
-    model::{Request, Transfer},
+    model::{Request, Transfer, TransferStatus},
 };
 
 const MAX_NAMED_PAYMENTS: usize = 8;
+/// Selects the refunds that are not failed and have the id of the row of `refund_payments` with the alias `payment`.
+const SELECT_TRANSFERS: &str = "SELECT 1 FROM transfers
+    WHERE (first_key = payment.first_key OR second_key = payment.second_key) AND +error_code IS NULL";
 
-impl Request {
-    /// Returns the group of the sale's refunds.
-    pub fn derive_refund_group(&self) -> PaymentGroup {
-        PaymentGroup::derive(&("shop", "sale", &self.uri))
+/// Stores `payment` if it is a refund, or may be one of a version up to 0.2.0.
+pub fn insert_refund_payment(connection: &Connection, payment: &SentPayment) -> Result<()> {
+    let SentPayment { id, reference, time_ms, terms, label, .. } = payment;
+    if let (Destination::Account(_), PaymentLabel::Group(_) | PaymentLabel::Unmarked) = (terms.destination, label) {
+        let ([first_key, second_key], group) = (id.to_keys(), label.get_group().map(|group| encode(&group)));
+        let values = (reference.to_string(), time_ms, first_key, second_key, terms.amount.0.cast_signed(), group);
+        connection.prepare_cached("REPLACE INTO refund_payments VALUES (?, ?, ?, ?, ?, ?)")?.execute(values)?;
     }
+    Ok(())
 }
 
-/// A payment to an account by a version up to 0.2.0, which did not record the sale of a refund.
-pub struct UngroupedPayment {
-    pub id: PaymentId,
-    pub reference: PaymentReference,
-    pub time_ms: u64,
-    pub minor_units: u64,
+/// Returns the sum of the committed refunds of `sale` that `transfers` does not count, except that with `excluded_keys`.
+fn sum_refunds_except(connection: &Connection, sale: &Request, excluded_keys: Option<[[u8; 8]; 2]>) -> Result<u64> {
+    let sql = format!(
+        "SELECT coalesce(sum(minor_units), 0) FROM refund_payments AS payment WHERE sale_group = ?
+        AND first_key IS NOT ? AND second_key IS NOT ? AND NOT EXISTS ({SELECT_TRANSFERS} AND +request_id = ?)"
+    );
+    let (first_key, second_key) = excluded_keys.map(<(_, _)>::from).unzip();
+    let values = (encode(&PaymentGroup::from_sale(&sale.uri)), first_key, second_key, &sale.id);
+    Ok(connection.prepare_cached(&sql)?.query_one(values, |row| row.get(0))?)
 }
 
-/// The wallet's committed payments that are, or may be, refunds.
-#[derive(Default)]
-pub struct CommittedRefunds {
-    /// The ids and the amounts.
-    groups: HashMap<PaymentGroup, Vec<(PaymentId, u64)>>,
-    ungrouped_payments: Vec<UngroupedPayment>,
+/// Returns the sum of the committed refunds of `sale` that `transfers` does not count.
+pub fn sum_unknown_refunds(connection: &Connection, sale: &Request) -> Result<u64> {
+    if sale.received_minor_units == 0 { Ok(0) } else { sum_refunds_except(connection, sale, None) }
 }
 
-fn derive_caller_key(refund_id: &str) -> [u8; 8] {
-    TransferKind::Refund.derive_payment_id(refund_id).get_caller_key()
+/// Returns the references and the amounts of the payments without a sale that `transfers` lacks, and that fit the
+/// payments of `sale`. Its other refunds do not limit them, since those may have been accepted later.
+fn list_possible_refunds(connection: &Connection, sale: &Request) -> Result<Vec<(String, u64)>> {
+    let sql = format!(
+        "SELECT reference, minor_units FROM refund_payments AS payment WHERE sale_group IS NULL
+        AND time_ms >= (SELECT min(time_ms) FROM payments WHERE request_id = ?) AND minor_units BETWEEN 0 AND ?
+        AND NOT EXISTS ({SELECT_TRANSFERS})"
+    );
+    let mut statement = connection.prepare_cached(&sql)?;
+    Ok(statement.query_map((&sale.id, sale.received_minor_units), |row| row.try_into())?.collect::<Result<_, _>>()?)
 }
 
-/// Returns the caller keys of the refund ids that `sql` selects.
-fn load_caller_keys(connection: &Connection, sql: &str, parameters: impl Params) -> Result<HashSet<[u8; 8]>> {
-    let read_key = |row: &Row<'_>| Ok(derive_caller_key(&row.get::<_, String>(0)?));
-    Ok(connection.prepare_cached(sql)?.query_map(parameters, read_key)?.collect::<Result<_, _>>()?)
-}
-
-impl CommittedRefunds {
-    pub fn add_payment(&mut self, group: PaymentGroup, id: PaymentId, minor_units: u64) {
-        self.groups.entry(group).or_default().push((id, minor_units));
+/// Returns the sale of `refund`, unless the refund exceeds the part of its payments that is certainly not refunded.
+/// The refund itself may be stored or paid already.
+pub fn check_refund(connection: &Connection, refund: &Transfer) -> Result<Request> {
+    let sale = load_request(connection, refund.request_id.as_deref().unwrap_or_default(), 0)?;
+    let keys = refund.derive_payment_id().to_keys();
+    let stored = find_transfer(connection, refund.get_kind(), &refund.id)?;
+    let own_amount = stored.filter(|stored| stored.status != TransferStatus::Failed).map_or(0, |own| own.minor_units);
+    let refunded_amount = sale.refunded_minor_units - own_amount - sum_unknown_refunds(connection, &sale)?
+        + sum_refunds_except(connection, &sale, Some(keys))?;
+    let remainder = sale.received_minor_units.saturating_sub(refunded_amount);
+    if refund.minor_units > remainder {
+        let message = format!("request {:?} has {remainder} minor units that are paid and not refunded", sale.id);
+        return Err(ErrorCode::ExcessRefund.with_message(message));
     }
-
-    pub fn add_ungrouped_payment(&mut self, payment: UngroupedPayment) {
-        self.ungrouped_payments.push(payment);
+    let payments = if refund.is_confirmed { Vec::new() } else { list_possible_refunds(connection, &sale)? };
+    let total: u128 = payments.iter().map(|&(_, minor_units)| u128::from(minor_units)).sum();
+    // A repeated id pays nothing, and gives its payment a sale.
+    let sql = "SELECT 1 FROM refund_payments WHERE sale_group IS NULL AND second_key = ?";
+    if total <= (remainder - refund.minor_units).into() || connection.prepare_cached(sql)?.exists([keys[1]])? {
+        return Ok(sale);
     }
-
-    /// Fails unless `refund` is at most the part of the payments of `sale` that is certainly not refunded.
-    pub fn check_refund(&self, connection: &Connection, sale: &Request, refund: &Transfer) -> Result<()> {
-        let remainder = sale.received_minor_units.saturating_sub(sale.refunded_minor_units);
-        if refund.minor_units > remainder {
-            let message = format!("request {:?} has {remainder} minor units that are paid and not refunded", sale.id);
-            return Err(ErrorCode::ExcessRefund.with_message(message));
-        }
-        // A repeated id pays nothing, and gives its payment a sale.
-        let caller_key = derive_caller_key(&refund.id);
-        if refund.is_confirmed || self.ungrouped_payments.iter().any(|other| other.id.get_caller_key() == caller_key) {
-            return Ok(());
-        }
-        let payments = self.list_possible_refunds(connection, sale)?;
-        let total: u128 = payments.iter().map(|payment| u128::from(payment.minor_units)).sum();
-        if total <= (remainder - refund.minor_units).into() {
-            return Ok(());
-        }
-        let references =
-            Vec::from_iter(payments.iter().take(MAX_NAMED_PAYMENTS).map(|other| other.reference.to_string()));
-        Err(ErrorCode::PossibleDuplicate.with_message(format_args!(
-            "request {:?} may already be refunded: the database lacks {} later payments of an earlier version, including \
-             {}; repeat the PUT of each that was a refund, and set confirm_new if none of the others refunded this sale",
-            sale.id,
-            payments.len(),
-            references.join(", ")
-        )))
-    }
-
-    /// Returns the ungrouped payments that the database lacks, and that fit the payments of `sale`.
-    /// Its other refunds do not limit them, since those may have been accepted later.
-    fn list_possible_refunds(&self, connection: &Connection, sale: &Request) -> Result<Vec<&UngroupedPayment>> {
-        let mut statement = connection.prepare_cached("SELECT min(time_ms) FROM payments WHERE request_id = ?")?;
-        let sale_time_ms = statement.query_one([&sale.id], |row| row.get::<_, Option<u64>>(0))?.unwrap_or_default();
-        let fits = |payment: &&UngroupedPayment| {
-            payment.time_ms >= sale_time_ms && payment.minor_units <= sale.received_minor_units
-        };
-        let mut payments = Vec::from_iter(self.ungrouped_payments.iter().filter(fits));
-        if !payments.is_empty() {
-            let sql = "SELECT id FROM transfers WHERE kind = 'refund' AND error_code IS NULL";
-            let keys = load_caller_keys(connection, sql, [])?;
-            payments.retain(|payment| !keys.contains(&payment.id.get_caller_key()));
-        }
-        Ok(payments)
-    }
-
-    /// Adds to the sum of `request` its committed refunds that the database does not count, except `excluded_id`.
-    pub fn complete_sum(
-        &self,
-        connection: &Connection,
-        mut request: Request,
-        excluded_id: Option<&str>,
-    ) -> Result<Request> {
-        let Some(payments) = self.groups.get(&request.derive_refund_group()) else { return Ok(request) };
-        let sql = "SELECT id FROM transfers WHERE request_id = ? AND error_code IS NULL";
-        let mut keys = load_caller_keys(connection, sql, [&request.id])?;
-        keys.extend(excluded_id.map(derive_caller_key));
-        let missing_payments = payments.iter().filter(|(id, _)| !keys.contains(&id.get_caller_key()));
-        request.refunded_minor_units += missing_payments.map(|(_, minor_units)| minor_units).sum::<u64>();
-        Ok(request)
-    }
-
-    /// Returns the sale `request_id`, without a payment of `refund` that the database does not count.
-    pub fn load_sale(&self, connection: &Connection, request_id: &str, refund: &Transfer) -> Result<Request> {
-        self.complete_sum(connection, load_request(connection, request_id, 0)?, Some(&refund.id))
-    }
+    let references = Vec::from_iter(payments.iter().take(MAX_NAMED_PAYMENTS).map(|(reference, _)| reference.as_str()));
+    Err(ErrorCode::PossibleDuplicate.with_message(format_args!(
+        "request {:?} may already be refunded: the database lacks {} later payments of an earlier version, including \
+         {}; repeat the PUT of each that was a refund, and set confirm_new if none of the others refunded this sale",
+        sale.id,
+        payments.len(),
+        references.join(", ")
+    )))
 }

@@ -1,12 +1,17 @@
 //! The requests that the shop has issued.
 
 use rusqlite::{Connection, OptionalExtension as _};
+use septet_ledger::NoteTag;
+use septet_wallet::{PaymentRequest, RequestTag};
 
+use super::refunds::sum_unknown_refunds;
 use crate::{
     error::{ErrorCode, Result},
     model::{NewRequest, Request, RequestStatus},
-    pool::PooledRequest,
 };
+
+/// A payment that was under way when its request expired can still commit for this long.
+const GRACE_PERIOD_SECONDS: u64 = 48 * 3_600;
 
 /// Returns the request `id` as of ledger time `time_ms`.
 pub fn find_request(connection: &Connection, id: &str, time_ms: u64) -> Result<Option<Request>> {
@@ -35,7 +40,9 @@ pub fn find_request(connection: &Connection, id: &str, time_ms: u64) -> Result<O
             refunded_minor_units: row.get("refunded_minor_units")?,
         })
     });
-    Ok(request.optional()?)
+    let Some(mut request) = request.optional()? else { return Ok(None) };
+    request.refunded_minor_units += sum_unknown_refunds(connection, &request)?;
+    Ok(Some(request))
 }
 
 pub fn load_request(connection: &Connection, id: &str, time_ms: u64) -> Result<Request> {
@@ -43,35 +50,49 @@ pub fn load_request(connection: &Connection, id: &str, time_ms: u64) -> Result<R
         .ok_or_else(|| ErrorCode::NotFound.with_message(format_args!("there is no request with the id {id:?}")))
 }
 
-/// Returns the request `id`, which must have `terms`. If it is new, `issue_request` supplies it, or nothing is stored.
+/// Returns the request `id`, which must have `terms`. If it is new, `issue_request` supplies it.
 pub fn insert_request(
     connection: &Connection,
     id: &str,
     terms: &NewRequest,
     time_ms: u64,
-    issue_request: impl FnOnce() -> Option<PooledRequest>,
-) -> Result<Option<Request>> {
+    issue_request: impl FnOnce() -> PaymentRequest,
+) -> Result<Request> {
     let NewRequest { minor_units, memo, expires_in_seconds } = terms;
     if let Some(request) = find_request(connection, id, time_ms)? {
         if (&request.minor_units, &request.memo, &request.expires_in_seconds) != (minor_units, memo, expires_in_seconds)
         {
             return Err(ErrorCode::IdConflict.with_message(format_args!("request {id:?} has other terms")));
         }
-        return Ok(Some(request));
+        return Ok(request);
     }
-    let Some(PooledRequest { reserved, is_recorded }) = issue_request() else { return Ok(None) };
-    let (index, request) = (reserved.index, reserved.request);
-    let sql = "INSERT INTO requests
-        (id, request_index, tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds, is_recorded)
-        VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
-    let uri = request.to_string();
+    let request = issue_request();
+    let sql = "INSERT INTO requests (id, tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds)
+        VALUES (?, ?, ?, ?, ?, ?, ?)";
     let values =
-        (id, index, request.tag.0, uri, minor_units, memo, expires_in_seconds, request.expiry_seconds, is_recorded);
+        (id, request.tag.0, request.to_string(), minor_units, memo, expires_in_seconds, request.expiry_seconds);
     connection.prepare_cached(sql)?.execute(values)?;
-    find_request(connection, id, time_ms)
+    load_request(connection, id, time_ms)
 }
 
-/// Returns the index above those of all issued requests.
-pub fn count_used_indexes(connection: &Connection) -> Result<u32> {
-    Ok(connection.query_one("SELECT coalesce(max(request_index) + 1, 0) FROM requests", [], |row| row.get(0))?)
+fn compute_min_expiry(time_ms: u64) -> u64 {
+    (time_ms / 1000).saturating_sub(GRACE_PERIOD_SECONDS)
+}
+
+/// Returns the tags of the requests that are not paid, and for which a payment can commit from ledger time `time_ms` on.
+pub fn list_unpaid_tags(connection: &Connection, time_ms: u64) -> Result<Vec<RequestTag>> {
+    let sql = "SELECT tag FROM requests WHERE received_minor_units < minor_units AND expiry_seconds >= ?";
+    let mut statement = connection.prepare_cached(sql)?;
+    let tags = statement.query_map([compute_min_expiry(time_ms)], |row| row.get(0).map(NoteTag))?;
+    Ok(tags.map(|tag| tag.map(RequestTag::remove_nonce)).collect::<Result<_, _>>()?)
+}
+
+/// Like [`list_unpaid_tags`], for the requests of earlier versions. Their payers may not name them in a payment.
+pub fn list_earlier_requests(connection: &Connection, time_ms: u64) -> Result<Vec<PaymentRequest>> {
+    let sql = "SELECT uri FROM requests INDEXED BY earlier_requests
+        WHERE is_recorded IS NOT NULL AND expiry_seconds >= ? AND received_minor_units < minor_units";
+    let mut statement = connection.prepare(sql)?;
+    let uris = statement.query_map([compute_min_expiry(time_ms)], |row| row.get::<_, String>(0))?;
+    let to_error = |error| ErrorCode::StorageFailure.with_message(format_args!("a stored request is damaged: {error}"));
+    uris.map(|uri| uri?.parse().map_err(to_error)).collect()
 }

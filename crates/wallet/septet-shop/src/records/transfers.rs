@@ -1,26 +1,27 @@
 //! Refunds and withdrawals. Each is stored before the wallet attempts it.
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_first_circuit::{PaymentId, PaymentRequest};
+use septet_wallet::{Destination, Instruction, PaymentGroup, PaymentId, PaymentRequest, SentPayment};
 
-use super::refunds::CommittedRefunds;
+use super::{refunds::check_refund, requests::load_request};
 use crate::{
     error::{ErrorCode, Result},
     model::{Failure, Transfer, TransferStatus},
 };
 
 const MAX_PENDING_TRANSFERS: usize = 10_000;
+const ID_CONFLICT_CODE: &str = "id_conflict";
 const IS_PENDING: &str = "reference IS NULL AND error_code IS NULL";
 
 /// Each kind has its own ids.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum TransferKind {
     Refund,
     Withdrawal,
 }
 
 impl TransferKind {
-    /// Returns the wallet's id for the transfer `id`.
+    /// Returns the id of the transfer `id`. Its payment has at least one of the two keys, at the same index.
     pub fn derive_payment_id(self, id: &str) -> PaymentId {
         PaymentId::derive(&("shop", self.get_name(), id))
     }
@@ -46,11 +47,26 @@ impl Transfer {
             claim: None,
             error: None,
             is_confirmed: false,
+            is_lost: false,
         }
     }
 
     pub fn get_kind(&self) -> TransferKind {
         if self.request_id.is_some() { TransferKind::Refund } else { TransferKind::Withdrawal }
+    }
+
+    pub fn derive_payment_id(&self) -> PaymentId {
+        self.get_kind().derive_payment_id(&self.id)
+    }
+}
+
+impl Failure {
+    pub fn new(code: &str, message: impl ToString) -> Self {
+        Self { code: code.to_owned(), message: message.to_string() }
+    }
+
+    pub fn for_id_conflict(message: impl ToString) -> Self {
+        Self::new(ID_CONFLICT_CODE, message)
     }
 }
 
@@ -68,6 +84,7 @@ fn read_transfer(row: &Row<'_>) -> rusqlite::Result<Transfer> {
         claim: row.get("claim")?,
         error: error.map(|(code, message)| Failure { code, message }),
         is_confirmed: row.get("is_confirmed")?,
+        is_lost: row.get("is_lost")?,
         ..Transfer::new(row.get("id")?, row.get("minor_units")?, row.get("payee")?, row.get("request_id")?)
     })
 }
@@ -104,24 +121,25 @@ pub fn find_repeated_transfer(connection: &Connection, transfer: &Transfer) -> R
 }
 
 /// Stores the pending `transfer`, or returns the equal one with its id. It replaces one that has failed.
-pub fn insert_transfer(connection: &Connection, transfer: Transfer, refunds: &CommittedRefunds) -> Result<Transfer> {
+pub fn insert_transfer(connection: &Connection, transfer: Transfer) -> Result<Transfer> {
     let Transfer { id, minor_units, payee, request_id, is_confirmed, .. } = &transfer;
     let kind = transfer.get_kind();
     if let Some(earlier) = find_repeated_transfer(connection, &transfer)? {
         return Ok(earlier);
     }
-    if let Some(request_id) = request_id {
-        let sale = refunds.load_sale(connection, request_id, &transfer)?;
-        refunds.check_refund(connection, &sale, &transfer)?;
+    if request_id.is_some() {
+        check_refund(connection, &transfer)?;
         check_payee(connection, &transfer)?;
     }
     let mut statement = connection.prepare_cached(&format!("SELECT count(*) FROM transfers WHERE {IS_PENDING}"))?;
     if statement.query_one([], |row| row.get::<_, usize>(0))? >= MAX_PENDING_TRANSFERS {
         return Err(ErrorCode::Unavailable.with_message(format_args!("{MAX_PENDING_TRANSFERS} transfers are pending")));
     }
-    let sql =
-        "REPLACE INTO transfers (kind, id, minor_units, payee, request_id, is_confirmed) VALUES (?, ?, ?, ?, ?, ?)";
-    connection.prepare_cached(sql)?.execute((kind.get_name(), id, minor_units, payee, request_id, is_confirmed))?;
+    let sql = "REPLACE INTO transfers (kind, id, minor_units, payee, request_id, is_confirmed, first_key, second_key)
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+    let [first_key, second_key] = transfer.derive_payment_id().to_keys();
+    let values = (kind.get_name(), id, minor_units, payee, request_id, is_confirmed, first_key, second_key);
+    connection.prepare_cached(sql)?.execute(values)?;
     Ok(transfer)
 }
 
@@ -131,19 +149,66 @@ pub fn list_pending_transfers(connection: &Connection) -> Result<Vec<Transfer>> 
     Ok(connection.prepare_cached(&sql)?.query_map([], read_transfer)?.collect::<Result<_, _>>()?)
 }
 
-pub fn list_failed_transfers(connection: &Connection) -> Result<Vec<Transfer>> {
-    let mut statement = connection.prepare("SELECT * FROM transfers WHERE error_code IS NOT NULL")?;
-    Ok(statement.query_map([], read_transfer)?.collect::<Result<_, _>>()?)
+/// Computes the keys of the transfers that an earlier version has stored.
+pub fn add_missing_keys(connection: &Connection) -> rusqlite::Result<()> {
+    let mut statement = connection.prepare("SELECT * FROM transfers WHERE first_key IS NULL")?;
+    let mut update =
+        connection.prepare("UPDATE transfers SET first_key = ?, second_key = ? WHERE kind = ? AND id = ?")?;
+    for transfer in statement.query_map([], read_transfer)?.collect::<Result<Vec<_>, _>>()? {
+        let [first_key, second_key] = transfer.derive_payment_id().to_keys();
+        update.execute((first_key, second_key, transfer.get_kind().get_name(), &transfer.id))?;
+    }
+    Ok(())
 }
 
-/// Stores what was paid for `transfer`, or its error. It changes no row that is paid.
-pub fn finish_transfer(connection: &Connection, transfer: &Transfer) -> Result<()> {
-    let Transfer { id, minor_units, payee, reference, claim, error, .. } = transfer;
-    let (code, message) = error.as_ref().map(|error| (&error.code, &error.message)).unzip();
-    let sql =
-        "UPDATE transfers SET minor_units = ?, payee = ?, reference = ?, claim = ?, error_code = ?, error_message = ?
-        WHERE kind = ? AND id = ? AND reference IS NULL";
-    let values = (minor_units, payee, reference, claim, code, message, transfer.get_kind().get_name(), id);
+/// Stores `error` in the row of `transfer`, unless that is paid.
+pub fn fail_transfer(connection: &Connection, transfer: &Transfer, error: &Failure) -> Result<()> {
+    let sql = "UPDATE transfers SET error_code = ?, error_message = ? WHERE kind = ? AND id = ? AND reference IS NULL";
+    let values = (&error.code, &error.message, transfer.get_kind().get_name(), &transfer.id);
     connection.prepare_cached(sql)?.execute(values)?;
     Ok(())
+}
+
+/// Returns whether `payment` has the sale of `transfer`, as far as that is known.
+fn has_same_sale(connection: &Connection, transfer: &Transfer, payment: &SentPayment) -> Result<bool> {
+    let Some(request_id) = &transfer.request_id else { return Ok(true) };
+    if let Some(group) = payment.label.get_group() {
+        return Ok(group == PaymentGroup::from_sale(&load_request(connection, request_id, 0)?.uri));
+    }
+    // Version 0.2.0 recorded no sale, and may have reused the id of a failed refund for another one.
+    let is_equal = |request: PaymentRequest| {
+        let refund = Instruction::for_request(&request, Some(septet_crypto::Amount(transfer.minor_units)));
+        refund.is_ok_and(|refund| {
+            refund.id.get_request_key() == payment.id.get_request_key() && refund.to_terms() == payment.terms
+        })
+    };
+    Ok(transfer.status != TransferStatus::Failed || transfer.payee.parse().is_ok_and(is_equal))
+}
+
+/// Ends the transfer whose id `payment` has, unless it is paid already, and returns the id.
+pub fn settle_transfer(connection: &Connection, payment: &SentPayment) -> Result<Option<String>> {
+    let sql = "SELECT * FROM transfers WHERE (first_key = ? OR second_key = ?) AND reference IS NULL";
+    let transfer = connection.prepare_cached(sql)?.query_row(payment.id.to_keys(), read_transfer).optional()?;
+    let Some(transfer) = transfer else { return Ok(None) };
+    let SentPayment { reference, time_ms, terms, .. } = payment;
+    let (payee, has_same_payee) = match terms.destination {
+        Destination::Withdrawal(_) => (terms.memo.to_string(), true),
+        Destination::Account(recipient) => match transfer.payee.parse::<PaymentRequest>() {
+            Ok(request) if request.address.account_id == recipient => (transfer.payee.clone(), true),
+            _ => (recipient.to_string(), false),
+        },
+    };
+    let conflict = Failure::for_id_conflict(format!("{reference} has paid this id with other terms"));
+    // Another copy may have repeated a transfer with any terms, if it had failed before the id was paid.
+    let has_fixed_terms = transfer.status == TransferStatus::Pending || transfer.error.as_ref() == Some(&conflict);
+    let has_same_terms = has_same_payee && terms.amount.0 == transfer.minor_units;
+    if has_fixed_terms && !has_same_terms || !has_same_sale(connection, &transfer, payment)? {
+        return fail_transfer(connection, &transfer, &conflict).map(|()| Some(transfer.id));
+    }
+    let sql = "UPDATE transfers SET minor_units = ?, payee = ?, reference = ?, time_ms = ?, claim = ?,
+        error_code = NULL, error_message = NULL, is_lost = 0 WHERE kind = ? AND id = ?";
+    let (claim, kind) = (payment.to_withdrawal_claim().map(|claim| claim.to_string()), transfer.get_kind().get_name());
+    let values = (terms.amount.0, payee, reference.to_string(), time_ms, claim, kind, &transfer.id);
+    connection.prepare_cached(sql)?.execute(values)?;
+    Ok(Some(transfer.id))
 }

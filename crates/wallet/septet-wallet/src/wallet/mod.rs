@@ -4,11 +4,13 @@ mod events;
 mod paying;
 mod receipts;
 mod requests;
+mod serving;
 mod syncing;
 
 pub use paying::{BatchError, BatchReport, Paid};
 pub use receipts::ImportedReceipt;
 pub use requests::RequestWatcher;
+pub use serving::{Backlog, RequestSearch};
 pub use syncing::SyncOptions;
 
 use crate::directory::{Directory, Lock, NETWORK_FILE_NAME, SETTINGS_FILE_NAME};

@@ -41,17 +41,30 @@ impl Wallet {
             )));
         }
         let expiry_seconds = (self.engine.get_time_ms() + lifetime.as_millis() as u64) / 1_000;
-        let request = self.keys.create_request(&self.get_ledger_id(), amount, memo, expiry_seconds, rand::random());
-        let watch_request = move |draft: &mut Draft<'_>| {
-            if draft.store.is_online() {
-                draft.inputs.push(Input::WatchRequest(request.clone()));
-            } else {
-                let record = (Partition::UNWATCHED_REQUESTS, request.tag.0.into(), Some(encode_value(&request)));
-                draft.writes.push(record);
+        let request = self.generate_request(amount, memo, expiry_seconds);
+        self.watch_requests(vec![request.clone()]).await.map(|()| request)
+    }
+
+    /// Returns a new request without storing it. The wallet recognizes its payments anyway, but only
+    /// [`Self::search_requests`] finds one that no mailbox delivers.
+    pub fn generate_request(&self, amount: Option<Amount>, memo: Memo, expiry_seconds: u64) -> PaymentRequest {
+        self.keys.create_request(&self.get_ledger_id(), amount, memo, expiry_seconds, rand::random())
+    }
+
+    /// Stores `requests`, so that the wallet also recognizes the payments of earlier versions, which do not name them.
+    pub async fn watch_requests(&self, requests: Vec<PaymentRequest>) -> Result<()> {
+        let prepare = move |draft: &mut Draft<'_>| {
+            for request in requests {
+                if draft.store.is_online() {
+                    draft.inputs.push(Input::WatchRequest(request));
+                } else {
+                    let value = Some(encode_value(&request));
+                    draft.writes.push((Partition::UNWATCHED_REQUESTS, request.tag.0.into(), value));
+                }
             }
-            Ok(request)
+            Ok(())
         };
-        self.engine.run_command(Vec::new(), watch_request).await
+        self.engine.run_command(Vec::new(), prepare).await
     }
 
     /// Closes the wallet, so that other processes can use it, and returns a watcher of its later payments.

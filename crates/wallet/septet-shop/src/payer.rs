@@ -1,0 +1,184 @@
+//! Pays the pending refunds and withdrawals, each in its own task. The wallet pays each id once, so a task may start
+//! again at any point.
+
+use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
+
+use rusqlite::Connection;
+use septet_crypto::Amount;
+use septet_wallet::{Failure as WalletFailure, Instruction, PaymentGroup, PaymentId, WalletError};
+use tokio::{task::JoinSet, time::sleep};
+
+use crate::{
+    error::{ApiError, ErrorCode},
+    model::{Failure, Transfer, TransferStatus},
+    records::{
+        refunds::check_refund,
+        transfers::{TransferKind, fail_transfer, find_transfer, list_pending_transfers, settle_transfer},
+    },
+    state::Shop,
+};
+
+/// The pause before another attempt at a payment that the wallet has given up for a cause that can end.
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The pending transfers are listed at most this often, since a burst of calls can make thousands.
+const MIN_LIST_INTERVAL: Duration = Duration::from_millis(20);
+
+type Result<T> = std::result::Result<T, WalletError>;
+
+/// Returns the id of the payment of a refund with `refund_id` to the request with `request_id`.
+///
+/// The ledger accepts each first key once, so even two copies that run at the same time pay a refund once. Every wallet
+/// that knows the payment also refuses the second key, and so pays the request once.
+fn combine_ids(refund_id: PaymentId, request_id: PaymentId) -> PaymentId {
+    PaymentId::from_keys(refund_id.get_request_key(), request_id.get_request_key())
+}
+
+impl Shop {
+    fn has_beneficiary(&self, withdrawal: &Transfer) -> bool {
+        self.beneficiary.as_ref().is_some_and(|beneficiary| beneficiary.as_str() == withdrawal.payee)
+    }
+
+    /// Stops the withdrawals to an earlier beneficiary. It must precede every other use of the network.
+    pub async fn cancel_outdated_withdrawals(&self) -> Result<()> {
+        let transfers = self.database.run_operation(list_pending_transfers).await?.into_iter();
+        let is_outdated =
+            |transfer: &Transfer| transfer.get_kind() == TransferKind::Withdrawal && !self.has_beneficiary(transfer);
+        self.wallet.cancel_payments(transfers.filter(is_outdated).map(|row| row.derive_payment_id()).collect()).await
+    }
+
+    async fn store_failure(self: &Arc<Self>, transfer: &Transfer, failure: Failure) -> Result<()> {
+        let (shop, transfer) = (self.clone(), transfer.clone());
+        let store = move |connection: &Connection| {
+            shop.announce_transfer(&transfer.id);
+            fail_transfer(connection, &transfer, &failure)
+        };
+        Ok(self.database.run_operation(store).await?)
+    }
+
+    /// Ends `transfer` if the wallet has paid its id, and returns whether it has.
+    async fn settle_if_paid(self: &Arc<Self>, transfer: &Transfer) -> Result<bool> {
+        let id = transfer.derive_payment_id();
+        let Some(payment) = self.wallet.find_payment(id).await? else { return Ok(false) };
+        // The wallet has `id` as another name of a payment, because another copy paid the request during its attempt.
+        if payment.id.to_keys().into_iter().zip(id.to_keys()).all(|(actual, expected)| actual != expected) {
+            let message = format!("{} has paid an earlier payee request of this id", payment.reference);
+            return self.store_failure(transfer, Failure::for_id_conflict(message)).await.map(|()| true);
+        }
+        // A till that sees a transfer as paid finds the sales that preceded it.
+        self.store_feed().await?;
+        let id = self.database.run_operation(move |connection| settle_transfer(connection, &payment)).await?;
+        id.inspect(|id| self.announce_transfer(id));
+        Ok(true)
+    }
+
+    /// Returns the group of the sale of `refund`, or fails the refund if it exceeds that sale.
+    ///
+    /// The API may have accepted the refund before the wallet had found those of another copy.
+    async fn check_sale(self: &Arc<Self>, refund: &Transfer) -> Result<Option<PaymentGroup>> {
+        self.store_feed().await?;
+        let (shop, refund) = (self.clone(), refund.clone());
+        // The failure is in the same operation, so the check of the sale's next refund does not count this one.
+        let check = move |connection: &Connection| {
+            let (code, message) = match check_refund(connection, &refund) {
+                Err(ApiError { code: ErrorCode::ExcessRefund, message }) => ("excess_refund", message),
+                Err(ApiError { code: ErrorCode::PossibleDuplicate, message }) => ("possible_duplicate", message),
+                result => return result.map(|sale| Some(PaymentGroup::from_sale(&sale.uri))),
+            };
+            shop.announce_transfer(&refund.id);
+            fail_transfer(connection, &refund, &Failure::new(code, message)).map(|()| None)
+        };
+        Ok(self.database.run_operation(check).await?)
+    }
+
+    /// Returns the instruction of `transfer`, or fails the transfer if it must not be paid.
+    async fn create_instruction(self: &Arc<Self>, transfer: &Transfer) -> Result<Option<Instruction>> {
+        let (id, amount) = (transfer.derive_payment_id(), Amount(transfer.minor_units));
+        if transfer.get_kind() == TransferKind::Withdrawal {
+            let Some(beneficiary) = self.beneficiary.clone().filter(|_| self.has_beneficiary(transfer)) else {
+                let failure = Failure::new("beneficiary_changed", "the server no longer has this --beneficiary");
+                return self.store_failure(transfer, failure).await.map(|()| None);
+            };
+            return Ok(Some(Instruction::for_withdrawal(self.wallet.get_home_bank(), amount, beneficiary, id)));
+        }
+        let Some(group) = self.check_sale(transfer).await? else { return Ok(None) };
+        let instruction = transfer.payee.parse().and_then(|request| Instruction::for_request(&request, Some(amount)));
+        let instruction = instruction.map_err(|error| WalletError::InvalidInput(format!("invalid payee: {error}")))?;
+        if let Some(payment) = self.wallet.find_payment(instruction.id).await? {
+            let failure = Failure::for_id_conflict(format!("{} has paid the payee request", payment.reference));
+            return self.store_failure(transfer, failure).await.map(|()| None);
+        }
+        Ok(Some(Instruction { id: combine_ids(id, instruction.id), ..instruction.with_group(group) }))
+    }
+
+    /// Makes one attempt at the pending `transfer`. It returns an error other than [`WalletError::Storage`] only if
+    /// nothing was paid and repeating it would not help.
+    async fn attempt_transfer(self: &Arc<Self>, transfer: &Transfer) -> Result<()> {
+        if self.settle_if_paid(transfer).await? {
+            return Ok(());
+        }
+        // The lost payment of a frozen account can commit until the unfreeze, so the caller has never seen it fail.
+        let is_lost = transfer.is_lost && !self.wallet.get_status().is_frozen;
+        // An attempt of an earlier process can commit whatever the checks say now.
+        self.wallet.wait_for_payment_end(transfer.derive_payment_id()).await?;
+        self.wait_for_wallet(|status| status.is_opened && !status.is_restoring && !status.is_frozen).await;
+        if self.settle_if_paid(transfer).await? {
+            return Ok(());
+        } else if is_lost {
+            let message = "a restart of the ledger has lost the payment";
+            return self.store_failure(transfer, Failure::new(WalletError::LostBlocks.get_code(), message)).await;
+        }
+        loop {
+            let Some(instruction) = self.create_instruction(transfer).await? else { return Ok(()) };
+            let failure = self.wallet.run_payment(instruction).await?;
+            if self.settle_if_paid(transfer).await? {
+                return Ok(());
+            }
+            match failure {
+                // Without a failure, another name has paid the request, which the next instruction reports.
+                None | Some(WalletFailure::AnchorExpired | WalletFailure::Cancelled | WalletFailure::Lost) => {}
+                Some(WalletFailure::Frozen) => self.wait_for_wallet(|status| !status.is_frozen).await,
+                Some(failure) => return Err(self.wallet.describe_failure(failure, transfer.minor_units.into())),
+            }
+            sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns when the transfer `id` has ended.
+    async fn pay_transfer(self: &Arc<Self>, kind: TransferKind, id: String) -> Result<()> {
+        // The list that named the transfer may precede the end of its last task.
+        let transfer = self.database.run_operation(move |connection| find_transfer(connection, kind, &id)).await?;
+        let Some(transfer) = transfer.filter(|row| row.status == TransferStatus::Pending) else { return Ok(()) };
+        match self.attempt_transfer(&transfer).await {
+            Err(error) if !matches!(error, WalletError::Storage(_)) => {
+                if self.settle_if_paid(&transfer).await? {
+                    return Ok(());
+                }
+                self.store_failure(&transfer, (&error).into()).await
+            }
+            result => result,
+        }
+    }
+}
+
+/// Runs until a file cannot be written.
+pub async fn pay_transfers(shop: Arc<Shop>) -> Result<Infallible> {
+    shop.first_sync.wait().await;
+    let (mut tasks, mut running_ids) = (JoinSet::new(), HashSet::new());
+    loop {
+        for transfer in shop.database.run_operation(list_pending_transfers).await? {
+            let (shop, kind, id) = (shop.clone(), transfer.get_kind(), transfer.id);
+            if running_ids.insert((kind, id.clone())) {
+                tasks.spawn(async move { shop.pay_transfer(kind, id.clone()).await.map(|()| (kind, id)) });
+            }
+        }
+        sleep(MIN_LIST_INTERVAL).await;
+        // A transfer can be pending again by the end of its task, so each end leads to another list.
+        let mut result = tokio::select! {
+            () = shop.payer_signal.notified() => None,
+            result = tasks.join_next(), if !tasks.is_empty() => result,
+        };
+        while let Some(result) = result.take().or_else(|| tasks.try_join_next()) {
+            running_ids.remove(&result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?);
+        }
+    }
+}
