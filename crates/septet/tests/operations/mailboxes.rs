@@ -3,12 +3,12 @@
 use crate::{
     assert_configuration_error, assert_fails, create_command,
     devnet::TestDevnet,
-    relays::{TIMEOUT, create_client, prepare_payment, read_network, retry_until_some, select_worker},
+    relays::{TIMEOUT, commit_payment, create_client, read_network, retry_until_some, select_worker},
 };
 use futures::future::join_all;
 use rand::RngExt as _;
 use septet_crypto::{AccountId, Amount, Note, Nullifier, poseidon::Domain};
-use septet_ledger::{Operation, view::CommittedOperation};
+use septet_ledger::view::CommittedOperation;
 use septet_mailbox::{Continuity, Cursor, Message, Notice, OwnerKey, Receipt};
 use septet_mailbox_client::{MailboxClient, OwnerSession};
 use std::{cell::Cell, fs, time::Duration};
@@ -48,20 +48,25 @@ async fn deliver_twice(client: &MailboxClient, key: &OwnerKey, message: &Message
 }
 
 async fn check_delivery(devnet: &TestDevnet, client: &MailboxClient) {
-    let (network, payment) = (read_network(devnet), prepare_payment(devnet).await);
+    let (network, payment) = (read_network(devnet), commit_payment(devnet).await);
     let (committees, relays) = (network.verify_committees().unwrap(), create_client(&network));
     let [key, other_key] = [1, 2].map(|byte| OwnerKey::new(&[byte; 32]));
     deliver_twice(client, &key, &create_notice(100)).await;
-    let certificate =
-        retry_until_some(async || relays.submit_payment(&select_worker(0), &payment, Duration::ZERO).await.ok()).await;
-    let committed = CommittedOperation { operation: Operation::Payment(payment.body.clone()), certificate };
+    let certificate = retry_until_some(async || {
+        relays.submit_encoded_payment(&select_worker(0), payment.to_bytes().into(), Duration::ZERO).await.ok()
+    })
+    .await;
+    let committed = CommittedOperation { operation: payment.get_operation().clone(), certificate };
     deliver_twice(client, &key, &Message::Receipt(Receipt { committed: committed.clone(), location: None }.into()))
         .await;
 
     for session in client.open_sessions(&key).unwrap() {
         let (messages, _) = read_all_messages(&session).await;
         let [notice, Message::Receipt(receipt)] = &messages[..] else { panic!("{messages:?}") };
-        assert_eq!((notice, receipt.verify(&committees)), (&create_notice(100), Ok(payment.body.outputs[1])));
+        assert_eq!(
+            (notice, receipt.verify(&committees)),
+            (&create_notice(100), Ok(payment.get_body().list_outputs()[1]))
+        );
     }
     for session in client.open_sessions(&other_key).unwrap() {
         assert_eq!(read_all_messages(&session).await.0, []);
@@ -75,13 +80,14 @@ async fn check_delivery(devnet: &TestDevnet, client: &MailboxClient) {
             .ok()
             .filter(|context| context.get_checkpoint().anchor.note_count >= note_count)
     };
-    let (context, commitment) = (retry_until_some(fetch_context).await, payment.body.outputs[1].commitment);
+    let (context, commitment) =
+        (retry_until_some(fetch_context).await, payment.get_body().list_outputs()[1].commitment);
     context.get_certified_checkpoint().verify(&committees).unwrap();
     let witness = client.find_witness(&context, &committed.certificate, commitment, None, &[]).await.unwrap();
     assert_eq!(witness.path.compute_root(Domain::NoteNode, commitment.0), Some(context.get_checkpoint().anchor.root.0));
     assert!(client.fetch_parameters(&context).await.unwrap().public.escrow_key.is_some());
     let gap = client.fetch_freeze_view(&context, &AccountId(1.into()), None).await.unwrap().gap.unwrap();
-    assert_eq!(gap.compute_root(), Some(payment.body.freeze_root));
+    assert_eq!(gap.compute_root(), payment.get_body().get_context().freeze_root);
 }
 
 fn start_third_host(devnet: &TestDevnet) -> Child {

@@ -8,14 +8,17 @@ use crate::{
     modify_json, run_successfully,
 };
 use axum::Router;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use septet_api::ErrorCode;
 use septet_config::files;
 use septet_crypto::{Amount, BankId};
 use septet_devnet::Devnet;
-use septet_first_circuit::{Instruction, Memo, SyncOptions, Wallet};
-use septet_ledger::{KEY_PERIOD_MS, NetworkFile, Payment, view::GetStatus};
+use septet_ledger::{KEY_PERIOD_MS, NetworkFile, Operation, ProvenOperation, view::GetStatus};
 use septet_oblivious::{Destination, Discovery, Gateway, KeyFile, ObliviousClient, RelayOptions, get_time_ms};
-use std::{fs, time::Duration};
+use septet_proof::{Proof, ProvingKey};
+use septet_wallet::{Instruction, Memo, Options, ProofTask, Prover, SyncOptions, Wallet};
+use std::{fs, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, process::Command, time::timeout};
 
 const NETWORK: &str = "--network .septet/devnet/network.json";
@@ -33,17 +36,35 @@ pub async fn retry_until_some<T>(mut attempt: impl AsyncFnMut() -> Option<T>) ->
     timeout(TIMEOUT, retry).await.unwrap()
 }
 
-/// Returns a payment with a real proof that no bank has seen.
-pub async fn prepare_payment(devnet: &TestDevnet) -> Payment {
+/// Makes real proofs, and keeps the last.
+struct RecordingProver(ProvingKey, Mutex<Option<Proof>>);
+
+impl Prover for RecordingProver {
+    fn prove(&self, task: ProofTask) -> BoxFuture<'static, Result<Proof, String>> {
+        let ProofTask::Account(task) = task else { unreachable!("the wallet does not sweep") };
+        let proof = septet_proof::prove(&self.0, &task.0, &task.1, &mut rand::rng()).unwrap();
+        Box::pin(std::future::ready(Ok(*self.1.lock().insert(proof))))
+    }
+}
+
+/// Lets a new wallet pay itself through the directory's relays, and returns that payment with its proof.
+pub async fn commit_payment(devnet: &TestDevnet) -> ProvenOperation {
     devnet.run(&format!("{} --amount 60 --reference first", devnet.register_wallet()));
-    let mut wallet = Wallet::open(&devnet.get_path().join("septet-wallet"), "test passphrase").unwrap();
+    let path = devnet.get_path().join("septet-wallet");
+    let key_bytes = fs::read(path.join("proving-key.bin")).unwrap();
+    let key = ProvingKey::from_bytes(&key_bytes, &ProvingKey::hash_bytes(&key_bytes)).unwrap();
+    let prover = Arc::new(RecordingProver(key, Mutex::default()));
+    let wallet = Wallet::open(&path, "test passphrase", Options { prover: Some(prover.clone()), ..Options::default() });
+    let wallet = wallet.unwrap();
     retry_until_some(async || {
         wallet.sync(SyncOptions::default()).await.unwrap();
-        (wallet.get_balance().available > 0).then_some(())
+        (wallet.get_status().available > 0).then_some(())
     })
     .await;
     let request = wallet.create_request(Some(Amount(100)), Memo::default(), Duration::from_hours(1)).await.unwrap();
-    wallet.prepare_payment(&Instruction::for_request(&request, None).unwrap()).await.unwrap()
+    let paid = wallet.pay(Instruction::for_request(&request, None).unwrap()).await.unwrap();
+    let Operation::Account(body) = paid.committed.unwrap().operation else { panic!("expected an account operation") };
+    (*body, prover.1.lock().unwrap()).into()
 }
 
 pub fn read_network(devnet: &TestDevnet) -> NetworkFile {
@@ -109,21 +130,23 @@ async fn settles_a_payment_while_the_preferred_relays_are_down_and_lie() {
     assert_eq!(names, ["down", "lying", "new"]);
     assert_eq!(devnet.run(&format!("directory export {NETWORK}"))["version"], 1);
 
-    let (payment, network) = (prepare_payment(&devnet).await, read_network(&devnet));
+    let (payment, network) = (commit_payment(&devnet).await, read_network(&devnet));
     let mut certificates = Vec::new();
     for bank_index in [2, 5] {
         let certificate = retry_until_some(async || {
             let client = create_client(&network);
             client.prefer_relay("lying");
             client.prefer_relay("down");
-            let result = client.submit_payment(&select_worker(bank_index), &payment, Duration::ZERO).await;
+            let result = client
+                .submit_encoded_payment(&select_worker(bank_index), payment.to_bytes().into(), Duration::ZERO)
+                .await;
             assert_eq!(client.list_relays(), ["new", "down", "lying"], "{result:?}");
             result.inspect_err(|error| assert!(error.get_code().is_some_and(ErrorCode::is_transient), "{error}")).ok()
         });
         certificates.push(certificate.await);
     }
     for certificate in &certificates {
-        certificate.verify_payment(&network.verify_committees().unwrap(), &payment.body).unwrap();
+        certificate.verify_operation(&network.verify_committees().unwrap(), payment.get_operation()).unwrap();
     }
     assert_eq!(certificates[0].entry, certificates[1].entry);
 

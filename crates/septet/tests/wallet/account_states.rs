@@ -12,7 +12,6 @@ use septet_crypto::{
     AccountId, AccountState, Amount, EscrowRandomness, FieldElement, FreezeTree, FreezeWitness, Note, NoteCommitment,
     NotePath, Nullifier, PartialNoteTree, PaymentId, SpendingKey, Subaccount, TileId, TracingSecret,
 };
-use septet_first_circuit::{Memo, PaymentRequest};
 use septet_ledger::{
     AccountBody, AccountKind, CommitCertificate, CommitteeChain, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag,
     OutputNote, ProvenOperation, STATE_CIPHERTEXT_SIZE, StateCiphertext, SweepBody, TransitionHeader, Withdrawal,
@@ -23,6 +22,7 @@ use septet_proof::{
     AccountAction, AccountEffects, AccountMode, AccountWitness, LedgerContext, ProvenState, ProvingKey, SpentNote,
     StateSource, SweepWitness, Transfer, TransitionWitness, circuit::Circuit, prove,
 };
+use septet_wallet::{Memo, PaymentRequest};
 use std::{num::NonZeroU64, time::Duration};
 
 const ACCOUNT_VERSION: u8 = 2;
@@ -209,7 +209,7 @@ async fn commits_an_opening_a_payment_and_a_sweep() {
     for deposit in deposits {
         network.make_deposit(account, deposit.amount.0).await;
     }
-    let mut wallet = payee.open_first_circuit_wallet();
+    let wallet = payee.open_wallet();
     let request = wallet.create_request(Some(Amount(120)), Memo::default(), Duration::from_hours(1)).await.unwrap();
     drop(wallet);
 
@@ -253,8 +253,8 @@ async fn commits_an_opening_a_payment_and_a_sweep() {
     let payout = network.sign_in(HOME_BANK, OfficerRole::Maker).pay_out_withdrawal(&claim).await.unwrap();
     assert_eq!(payout.amount, WITHDRAWAL_AMOUNT.into());
 
-    // A wallet of the first circuit receives the payment, and spends it with that circuit.
-    assert_eq!(payee.sync_balance().await, "1.20");
+    // The wallet finds the payment by its tag, and spends it.
+    assert_eq!(payee.run_command(&["sync", "--full"]).await["balance"]["available"], "1.20");
     let recipient = User::create(&network, 0).await;
     payee.run_command(&["pay", &recipient.create_request("1.00", "").await]).await;
     assert_eq!(payee.sync_balance().await, "0.20");

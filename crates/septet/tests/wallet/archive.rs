@@ -1,13 +1,14 @@
 //! Everything that reads history, after all seven banks have deleted their local copies of it.
 
 use crate::common::{EXECUTABLE, TIMEOUT, commit_order, retry_until_ok, wait_until};
+use crate::gateway::get_account_body;
 use crate::network::{HOME_BANK, Network, read_metric};
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
 use septet_api::ErrorCode;
 use septet_config::{BankDirectory, files::write_private_file};
 use septet_console::model::{OfficerRole, OrderRequest};
-use septet_crypto::{AccountId, BankId};
-use septet_ledger::{OrderKind, Payment, Role, Sequence, view::GetEntries};
+use septet_crypto::{AccountId, BankId, Nullifier};
+use septet_ledger::{OrderKind, ProvenOperation, Role, Sequence, view::GetEntries};
 use septet_process::BankConnection;
 use septet_validator::get_store_directory;
 use std::{ffi::OsStr, fs, net::TcpListener, os::unix::fs::FileExt, path::PathBuf, thread, time::Duration};
@@ -101,14 +102,15 @@ pub async fn check_reveal(network: &Network, user: &User, reference: &str) -> St
 }
 
 /// Submits the archived `payment` again, and then another payment with its nullifiers.
-async fn check_resubmission(network: &Network, mut payment: Payment) {
-    let client = &network.clients[HOME_BANK.to_index()];
-    let certificate = retry_until_ok(async || client.submit_payment(&payment).await).await;
-    assert_eq!(certificate.entry.operation_hash, payment.body.compute_hash());
-    payment.body.outputs.swap(0, 1);
+async fn check_resubmission(network: &Network, payment: ProvenOperation) {
+    let (client, mut body) = (&network.clients[HOME_BANK.to_index()], get_account_body(&payment));
+    let certificate = retry_until_ok(async || client.submit_operation(&payment, Duration::ZERO).await).await;
+    assert_eq!(certificate.entry.operation_hash, body.compute_hash());
+    body.id_nullifier = Nullifier(7.into());
+    let payment = (body, payment.proof).into();
     let expected = Some(ErrorCode::SpentNullifier);
     wait_until("the double spend is rejected", async || {
-        client.submit_payment(&payment).await.unwrap_err().get_code() == expected
+        client.submit_operation(&payment, Duration::ZERO).await.unwrap_err().get_code() == expected
     })
     .await;
 }
@@ -143,7 +145,7 @@ async fn serves_and_repairs_archived_history_and_pays_without_an_archive() {
     let reference = get_text(&payer.run_command(&["pay", &request]).await["reference"]);
     let payment =
         filler.intercept_payment(&["pay", &filler.get_address().to_string(), "--amount", "0.01"], 0).await.unwrap();
-    retry_until_ok(async || network.clients[0].submit_payment(&payment).await).await;
+    retry_until_ok(async || network.clients[0].submit_operation(&payment, Duration::ZERO).await).await;
     for bank in &banks {
         wait_for_metric(bank, "septet_archive_failing", 1.0).await;
         assert!(!has_deleted_history(bank), "bank {} has deleted history without a copy", bank.get_bank());

@@ -1,13 +1,12 @@
 //! A bank that can make a wallet read a note of its choice recognizes that wallet's sync.
 
 use crate::gateway::Exchange;
-use crate::network::{HOME_BANK, Network};
+use crate::network::Network;
 use crate::traffic::{create_output, derive_payment_tag, set_output};
-use crate::user::{RESTORE_WITHOUT_SCAN, User};
+use crate::user::User;
 use septet_api::reads::{Share, Table};
-use septet_crypto::{Amount, FieldElement, Nullifier};
-use septet_first_circuit::{Instruction, PaymentId};
-use septet_ledger::{NoteTag, PaymentBody, view::GetBucket};
+use septet_crypto::{FieldElement, Nullifier};
+use septet_ledger::{AccountBody, NoteTag, view::GetBucket};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Returns the position of each read of a payment's output in `exchanges`, as three colluding banks would compute it.
@@ -51,13 +50,13 @@ fn draw_nullifier(prefix: &[u8]) -> Nullifier {
 }
 
 impl Network {
-    /// Commits three payments to other accounts, with `tag` in both outputs and a nullifier 0 that shares exactly
+    /// Commits three payments to other accounts, with `tag` and a state nullifier that shares exactly
     /// its first `shared_count` bytes with `nullifier_bytes`.
     async fn commit_copies(&self, tag: NoteTag, nullifier_bytes: &[u8], shared_count: usize) {
         let prefix = &[&nullifier_bytes[..shared_count], &[!nullifier_bytes[shared_count]]].concat();
-        let edit_body = |body: &mut PaymentBody, (): &()| {
-            body.outputs.iter_mut().for_each(|output| output.tag = tag);
-            body.nullifiers[0] = draw_nullifier(prefix);
+        let edit_body = |body: &mut AccountBody, (): &()| {
+            body.output.tag = tag;
+            body.transition.state_nullifier = draw_nullifier(prefix);
         };
         self.commit_payments(&[(); 3], edit_body).await;
     }
@@ -70,15 +69,18 @@ async fn reads_no_output_with_a_copied_tag() {
     let user = User::create(&network, 1_000).await;
     user.gateways.prevent_read_retries();
     let request = user.create_requests(1).await.remove(0);
-    let sync_wallet = async || (user.sync_balance().await, count_note_reads(&user));
+    let sync_wallet = async || {
+        network.wait_for_anchor().await;
+        (user.run_command(&["sync", "--full"]).await["balance"]["available"].take(), count_note_reads(&user))
+    };
 
     for expected in ["11.00", "12.00"] {
         let nullifier = draw_nullifier(&[]);
         let (tag, nullifier_bytes) =
             (derive_payment_tag(request.get_lookup_tag().0, &nullifier), nullifier.0.as_bytes());
         network.commit_copies(tag, nullifier_bytes, 4).await;
-        let edit_body = |body: &mut PaymentBody, output: &_| {
-            body.nullifiers[0] = nullifier;
+        let edit_body = |body: &mut AccountBody, output: &_| {
+            body.transition.state_nullifier = nullifier;
             set_output(body, output);
         };
         network.commit_payments(&[Some(create_output(&request, 100, 100))], edit_body).await;
@@ -87,22 +89,4 @@ async fn reads_no_output_with_a_copied_tag() {
             assert_eq!(sync_wallet().await, (expected.into(), expected_read_count));
         }
     }
-
-    let withdrawal = Instruction::for_withdrawal(
-        HOME_BANK,
-        Amount(500),
-        "DE02120300000000202051".parse().unwrap(),
-        PaymentId::generate(),
-    );
-    let body = user.open_first_circuit_wallet().prepare_payment(&withdrawal).await.unwrap().body;
-    let (change_tag, nullifier_bytes) = (body.outputs[0].tag, body.nullifiers[0].0.as_bytes());
-    network.commit_copies(change_tag, nullifier_bytes, 4).await;
-    user.open_first_circuit_wallet().submit_pending_payments().await.unwrap();
-    network.commit_copies(change_tag, nullifier_bytes, 8).await;
-    assert_eq!(sync_wallet().await, ("7.00".into(), 1));
-
-    let history = user.run_command(&["history"]).await;
-    user.delete_wallet().await;
-    user.run_command(&RESTORE_WITHOUT_SCAN).await;
-    assert_eq!((user.run_command(&["history"]).await, count_note_reads(&user)), (history, 3));
 }

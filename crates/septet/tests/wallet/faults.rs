@@ -1,7 +1,7 @@
 //! Crashes, lost messages, lying banks and freezes.
 
 use crate::common::{TIMEOUT, retry_until_ok, wait_until};
-use crate::gateway::{Behavior, Exchange};
+use crate::gateway::{Behavior, Exchange, HostBehavior, get_account_body};
 use crate::network::{HOME_BANK, Network, read_metric};
 use crate::user::{User, select_after};
 use septet_api::endpoint::{PAYMENTS, PROVING_KEY, STATUS};
@@ -9,11 +9,11 @@ use septet_api::reads::{
     ContextAnswer, ContextContent, ContextRead, DirectoryKind, DirectoryLayout, ReadRequest, Share, Table, TableRead,
 };
 use septet_api::{ErrorCode, encode_response};
-use septet_crypto::{AccountId, Amount, BankId, SpendingKey};
-use septet_first_circuit::{Instruction, Memo, PaymentId, SyncOptions};
+use septet_crypto::{AccountId, BankId, SpendingKey};
 use septet_ledger::view::{GetBucket, LedgerStatus};
 use septet_ledger::{Role, Sequence};
-use std::{collections::HashMap, mem::discriminant, process::Stdio};
+use septet_wallet::ConnectionSettings;
+use std::{collections::HashMap, mem::discriminant, process::Stdio, time::Duration};
 use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 
@@ -27,14 +27,6 @@ async fn releases_notes_after_expiry() {
     let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
     let address = payee.get_address().to_string();
     let arguments = ["pay", &address, "--amount", "1"];
-
-    // The command is killed after 0, 3, 6... requests until it completes, and is repeated after each kill.
-    let mut paid_count = 1;
-    while payer.interrupt_command(&arguments, select_after(3 * (paid_count - 1), "/")).await {
-        payer.run_command(&arguments).await;
-        network.wait_for_all_banks().await;
-        paid_count += 1;
-    }
 
     // The payment commits, but no response arrives.
     let note_count = {
@@ -52,38 +44,23 @@ async fn releases_notes_after_expiry() {
     network.wait_for_all_banks().await;
     payer.sync_balance().await;
     assert_eq!(payer.run_command(&arguments).await["was_already_paid"], true);
-    paid_count += 1;
 
     // A bank keeps the payment until it has expired.
-    payer.gateways.take_exchanges();
-    assert!(payer.interrupt_command(&arguments, select_after(0, PAYMENTS.path)).await);
+    let payment = payer.intercept_payment(&arguments, 0).await.unwrap();
     assert_eq!(payer.run_command(&["balance"]).await["pending"], "1.00");
-    let submission = payer.gateways.take_exchanges().into_iter().rfind(|exchange| exchange.is_submission()).unwrap();
-    let payment = septet_ledger::Payment::from_bytes(&submission.body).unwrap();
-    wait_until("the anchor expires", async || {
-        network.get_checkpoint().await.time_ms >= payment.body.anchor_time_ms + 10_000
-    })
-    .await;
-    network.wait_for_all_banks().await;
-    // The sync must report the expiry even if another command has released the notes.
-    let wallet_file = std::fs::read(payer.get_path("septet-wallet/wallet.bin")).unwrap();
-    let expired_payments =
-        payer.open_first_circuit_wallet().sync(SyncOptions::default()).await.unwrap().expired_payments;
-    assert_eq!(
-        network.clients[0].submit_payment(&payment).await.unwrap_err().get_code(),
-        Some(ErrorCode::ExpiredAnchor)
-    );
-    payer.write_file("septet-wallet/wallet.bin", wallet_file);
+    network.wait_for_time(get_account_body(&payment).header.anchor_time_ms + 10_000).await;
+    let error = network.clients[0].submit_operation(&payment, Duration::ZERO).await.unwrap_err();
+    assert_eq!(error.get_code(), Some(ErrorCode::ExpiredAnchor));
+    // The sync must report the expiry even if another command has ended the payment.
     payer.run_command(&["register"]).await;
     let report = payer.run_command(&["sync"]).await;
-    assert_eq!(report["expired_payments"], serde_json::to_value(expired_payments).unwrap());
     assert_eq!(
         (&report["expired_payments"][0]["minor_units"], &report["balance"]["pending"]),
         (&100.into(), &"0.00".into())
     );
 
-    assert_eq!(payee.sync_balance().await, format!("{paid_count}.00"));
-    let remainder = payer.run_command(&["pay", &address, "--amount", &(100 - paid_count).to_string()]).await;
+    assert_eq!(payee.sync_balance().await, "1.00");
+    let remainder = payer.run_command(&["pay", &address, "--amount", "99"]).await;
     assert_eq!(remainder["balance"]["available"], "0.00");
 }
 
@@ -174,8 +151,15 @@ async fn pays_and_receives_with_two_faulty_banks() {
     let (payer, payee) = tokio::join!(User::create(&network, 1_200), User::create(&network, 0));
     for index in 0..FALSE_ANSWER_COUNT {
         // The first two downloads of the proving key are corrupt, or never end.
-        if index < 2 {
+        if index == 1 {
             std::fs::remove_file(payer.get_path("septet-wallet/proving-key.bin")).unwrap();
+        }
+        // The wallets read all of the ledger's data at the banks.
+        for user in [&payer, &payee] {
+            user.gateways.set_host_policy(move |request| {
+                let is_mail = ["/v1/messages", "/v1/mailbox"].contains(&request.path.as_str());
+                if is_mail { HostBehavior::Forward } else { HostBehavior::Fail }
+            });
         }
         let old_context = fetch_context(&network, 0).await;
         falsify_first_answers(&payer, index, &old_context);
@@ -205,6 +189,7 @@ async fn pays_and_receives_with_two_faulty_banks() {
 
     // Without the gateways, the banks refuse connections, which the wallet reports before its timeout.
     network.cluster.kill_processes(|_| true);
+    payer.write_file("septet-wallet/connection.json", serde_json::to_vec(&ConnectionSettings::default()).unwrap());
     payer.write_file("septet-wallet/network.json", serde_json::to_vec(&network.devnet.network).unwrap());
     let error = payer.try_command(&["sync"]).await.unwrap_err();
     assert!(error["code"] == "unavailable" && error["message"].to_string().contains("are unreachable"), "{error}");
@@ -277,10 +262,11 @@ async fn answers_or_refuses_any_read() {
 async fn handles_silent_overloaded_and_outdated_banks() {
     let network = Network::start().await;
     let user = User::create(&network, 1_000).await;
-    let old_file = std::fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap();
-    user.open_first_circuit_wallet().merge_note(None).await.unwrap();
+    let backup = user.create_backup();
+    user.run_command(&["pay", &user.get_address().to_string(), "--amount", "1"]).await;
+    user.gateways.fail_hosts();
     network.wait_for_anchor().await;
-    // The ledger has four notes, so a share selects their one group or nothing.
+    // The ledger has six notes, so a share selects their one group or nothing.
     let old_context = fetch_context(&network, 1).await;
     let old_status = LedgerStatus {
         certified_checkpoint: old_context.certified_checkpoint.clone(),
@@ -349,8 +335,8 @@ async fn handles_silent_overloaded_and_outdated_banks() {
     serve_old_status(1);
     assert_eq!(user.run_command(&["restore", "--seed-file", "seed.txt"]).await["balance"]["available"], "15.00");
 
-    // An old copy of the wallet starts a restore during its lookup, when it finds the merge.
-    user.write_file("septet-wallet/wallet.bin", old_file);
+    // An old copy of the wallet must find the later payment too.
+    user.restore_backup(&backup);
     serve_old_status(2);
     assert_eq!(user.sync_balance().await, "15.00");
 }
@@ -359,31 +345,28 @@ async fn handles_silent_overloaded_and_outdated_banks() {
 async fn proves_again_after_a_freeze_unless_frozen() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
-    let create_instruction =
-        || Instruction::for_address(&payee.get_address(), Amount(100), Memo::default(), PaymentId::generate());
-    let mut wallet = payer.open_first_circuit_wallet();
-    // The banks keep the changes of a small freeze, and a large one takes an excerpt of the list.
-    for (account_count, expects_excerpt) in [(1, false), (20_000, true), (1_000, false)] {
-        let instruction = create_instruction();
-        let stale_payment = wallet.prepare_payment(&instruction).await.unwrap();
+    let address = payee.get_address().to_string();
+    let create_arguments = |id| ["pay", &address, "--amount", "1", "--id", id];
+    // The hosts keep the changes of a small freeze, and a large one takes an excerpt of the list.
+    for (id, account_count, expects_excerpt) in [("1", 1, false), ("2", 20_000, true), ("3", 1_000, false)] {
+        let stale_body = get_account_body(&payer.intercept_payment(&create_arguments(id), 0).await.unwrap());
         network.freeze_accounts((0..account_count).map(|_| generate_account())).await;
+        payer.gateways.take_host_requests();
         payer.gateways.take_exchanges();
-        let payment = wallet.pay(&instruction).await.unwrap();
-        assert_ne!(payment.body.freeze_root, stale_payment.body.freeze_root);
-        assert_eq!(payment.body.nullifiers, stale_payment.body.nullifiers);
+        payer.run_command(&create_arguments(id)).await;
         let exchanges = payer.gateways.take_exchanges();
-        assert_eq!(
-            exchanges.iter().flat_map(Exchange::list_tables).any(|table| matches!(table, Table::FreezeExcerpt(_))),
-            expects_excerpt
-        );
+        let body = get_account_body(&exchanges.iter().rev().find_map(Exchange::to_operation).unwrap());
+        assert_ne!(body.kind, stale_body.kind, "the freeze root is the same");
+        assert_eq!(body.transition.state_nullifier, stale_body.transition.state_nullifier);
+        let has_excerpt = payer.gateways.take_host_requests().iter().any(|request| request.path == "/v1/freeze-shards")
+            || exchanges.iter().flat_map(Exchange::list_tables).any(|table| matches!(table, Table::FreezeExcerpt(_)));
+        assert_eq!(has_excerpt, expects_excerpt, "{account_count} accounts");
     }
 
-    let instruction = create_instruction();
-    wallet.prepare_payment(&instruction).await.unwrap();
-    network.freeze_accounts([wallet.get_address().account_id]).await;
-    assert_eq!(wallet.pay(&instruction).await.unwrap_err().get_code(), "pending");
-    assert_eq!(wallet.pay(&create_instruction()).await.unwrap_err().get_code(), "account_frozen");
-    drop(wallet);
+    payer.intercept_payment(&create_arguments("4"), 0).await.unwrap();
+    network.freeze_accounts([payer.get_address().account_id]).await;
+    assert_eq!(payer.get_error_code(&create_arguments("4")).await, "pending");
+    assert_eq!(payer.get_error_code(&create_arguments("5")).await, "account_frozen");
     payee.run_command(&["pay", &payer.create_request("3", "").await]).await;
     network.wait_for_all_banks().await;
     let balance = payer.run_command(&["sync"]).await["balance"].take();

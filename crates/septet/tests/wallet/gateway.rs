@@ -12,27 +12,24 @@ use septet_api::endpoint::{PAYMENTS, READS};
 use septet_api::reads::{ReadRequest, ReadResponse, Table};
 use septet_api::{ApiError, ErrorCode, decode_response, encode_response};
 use septet_crypto::BankId;
-use septet_ledger::NetworkFile;
+use septet_ledger::{AccountBody, NetworkFile, Operation, ProvenOperation};
 use std::{convert::Infallible, net::SocketAddr, sync::Arc, time::Duration};
 use tokio::{net::TcpListener, sync::oneshot};
 
 #[derive(Clone)]
 pub struct Connection {
-    pub id: u64,
     pub peer: SocketAddr,
 }
 
 impl Connected<IncomingStream<'_, TcpListener>> for Connection {
     fn connect_info(stream: IncomingStream<'_, TcpListener>) -> Self {
-        Self { id: rand::random(), peer: *stream.remote_addr() }
+        Self { peer: *stream.remote_addr() }
     }
 }
 
 #[derive(Clone, Debug)]
 pub struct Exchange {
     pub bank: BankId,
-    /// Unlike `peer`, it is not reused by a later connection.
-    pub connection_id: u64,
     pub peer: SocketAddr,
     pub path: String,
     pub headers: HeaderMap,
@@ -43,6 +40,11 @@ pub struct Exchange {
 impl Exchange {
     pub fn is_submission(&self) -> bool {
         self.path.starts_with(PAYMENTS.path)
+    }
+
+    /// Returns the operation, if the request submits one.
+    pub fn to_operation(&self) -> Option<ProvenOperation> {
+        self.is_submission().then(|| ProvenOperation::from_bytes(&self.body).unwrap())
     }
 
     /// Returns the request, if it is for private reads.
@@ -59,16 +61,24 @@ impl Exchange {
     }
 }
 
+pub fn get_account_body(operation: &ProvenOperation) -> AccountBody {
+    let Operation::Account(body) = operation.get_operation() else { panic!("expected an account operation") };
+    (**body).clone()
+}
+
 /// A decrypted request to a mailbox host.
 #[derive(Clone, Debug)]
 pub struct HostRequest {
     pub host_name: String,
     pub path: String,
     pub body: Bytes,
+    pub response_size: usize,
 }
 
 pub enum HostBehavior {
     Forward,
+    /// Forwards once the sender has sent or is dropped.
+    ForwardAfter(oneshot::Receiver<()>),
     /// Answers that the host is unavailable.
     Fail,
     /// Reports an empty success without forwarding, as a host does that loses a message.
@@ -108,6 +118,7 @@ pub struct Gateways {
     policy: Mutex<Policy>,
     host_policy: Mutex<HostPolicy>,
     exchanges: Mutex<Vec<Exchange>>,
+    host_requests: Mutex<Vec<HostRequest>>,
 }
 
 impl Gateways {
@@ -120,6 +131,7 @@ impl Gateways {
             policy: Mutex::new(Box::new(|_| Behavior::Forward)),
             host_policy: Mutex::new(Box::new(|_| HostBehavior::Forward)),
             exchanges: Mutex::default(),
+            host_requests: Mutex::default(),
         });
         for (urls, bank) in network.wallet_urls.iter_mut().zip(BankId::ALL) {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -135,11 +147,11 @@ impl Gateways {
     pub fn create_bank_router(self: &Arc<Self>, bank: BankId, bank_url: String) -> Router {
         let gateways = self.clone();
         Router::new().fallback(
-            async move |ConnectInfo(Connection { id, peer }), method, uri: Uri, mut headers: HeaderMap, body| {
+            async move |ConnectInfo(Connection { peer }), method, uri: Uri, mut headers: HeaderMap, body| {
                 // HTTP/2 carries the host in the URI.
                 headers.extend(uri.authority().map(|host| (HOST, host.as_str().parse().unwrap())));
                 let path = uri.path_and_query().unwrap().to_string();
-                let exchange = Exchange { bank, connection_id: id, peer, path, headers, body, response_size: 0 };
+                let exchange = Exchange { bank, peer, path, headers, body, response_size: 0 };
                 gateways.handle_request(&bank_url, method, exchange).await
             },
         )
@@ -148,24 +160,45 @@ impl Gateways {
     pub fn create_host_router(self: &Arc<Self>, host_name: String, host_url: String) -> Router {
         let gateways = self.clone();
         Router::new().fallback(async move |uri: Uri, headers: HeaderMap, body: Bytes| {
-            let request = HostRequest { host_name, path: uri.path().to_owned(), body };
+            let request = HostRequest { host_name, path: uri.path().to_owned(), body, response_size: 0 };
             let behavior = gateways.host_policy.lock()(&request);
             let forward = async {
-                let request = gateways.client.post(format!("{host_url}{}", request.path)).body(request.body);
+                let request = gateways.client.post(format!("{host_url}{}", request.path)).body(request.body.clone());
                 let response = request.headers(headers).send().await.ok()?;
                 Some((response.status(), response.bytes().await.ok()?))
             };
-            match behavior {
+            let (status, body) = match behavior {
                 HostBehavior::Forward => forward.await.unwrap_or((StatusCode::BAD_GATEWAY, Bytes::new())),
+                HostBehavior::ForwardAfter(receiver) => {
+                    receiver.await.ok();
+                    forward.await.unwrap_or((StatusCode::BAD_GATEWAY, Bytes::new()))
+                }
                 HostBehavior::Fail => (StatusCode::SERVICE_UNAVAILABLE, Bytes::new()),
                 HostBehavior::Discard => (StatusCode::OK, encode_response(&()).into()),
                 HostBehavior::DropRequest => std::future::pending().await,
-            }
+            };
+            gateways.host_requests.lock().push(HostRequest { response_size: body.len(), ..request.clone() });
+            (status, body)
         })
     }
 
     pub fn set_host_policy(&self, policy: impl FnMut(&HostRequest) -> HostBehavior + Send + 'static) {
         *self.host_policy.lock() = Box::new(policy);
+    }
+
+    /// Makes every host unavailable, so that the wallet reads the ledger at the banks.
+    pub fn fail_hosts(&self) {
+        self.set_host_policy(|_| HostBehavior::Fail);
+    }
+
+    /// Returns the answered requests to hosts since the last call.
+    pub fn take_host_requests(&self) -> Vec<HostRequest> {
+        std::mem::take(&mut self.host_requests.lock())
+    }
+
+    /// Returns the operations that the wallet has submitted since the last call of [`Self::take_exchanges`].
+    pub fn take_bodies(&self) -> Vec<AccountBody> {
+        self.take_exchanges().iter().filter_map(Exchange::to_operation).map(|found| get_account_body(&found)).collect()
     }
 
     /// Makes every host lose the notices and receipts that this wallet writes.

@@ -7,7 +7,9 @@ mod committees;
 #[path = "../common/mod.rs"]
 mod common;
 mod copied_tags;
+mod deliveries;
 mod faults;
+mod freezes;
 mod gateway;
 mod lost_blocks;
 mod network;

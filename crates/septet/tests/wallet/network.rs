@@ -108,11 +108,24 @@ impl Network {
         edit_genesis: impl FnOnce(&mut GenesisContent),
         prepare_files: impl FnOnce(&Devnet),
     ) -> Self {
+        Self::start_devnet(true, edit_genesis, prepare_files).await
+    }
+
+    /// Starts a ledger without relays and hosts, whose wallets connect to the banks.
+    pub async fn start_without_services() -> Self {
+        Self::start_devnet(false, |_| {}, |_| {}).await
+    }
+
+    async fn start_devnet(
+        has_services: bool,
+        edit_genesis: impl FnOnce(&mut GenesisContent),
+        prepare_files: impl FnOnce(&Devnet),
+    ) -> Self {
         let (cluster, devnet, resources) = common::start_prepared_devnet(
             |options| {
                 options.parameters = Some(&TEST_PARAMETERS);
                 let base_port = options.layouts[0].config.validator.listen.port();
-                options.service_base_port = Some(get_service_base_port(base_port, 1));
+                options.service_base_port = has_services.then(|| get_service_base_port(base_port, 1));
                 options.edit_genesis = Box::new(edit_genesis);
             },
             prepare_files,
@@ -127,6 +140,17 @@ impl Network {
         wait_until("the escrow key exists", async || network.get_status().await.parameters.escrow_key.is_some()).await;
         network.wait_for_all_banks().await;
         network
+    }
+
+    /// Starts the relays and hosts that have been killed, and waits until they are ready.
+    pub async fn restart_services(&mut self) {
+        self.services.start_services(&self.devnet.list_services().unwrap(), common::EXECUTABLE.as_ref()).unwrap();
+        self.services.wait_until_ready(common::TIMEOUT).await.unwrap();
+    }
+
+    pub async fn wait_for_time(&self, time_ms: u64) {
+        wait_until("the ledger reaches time_ms", async || self.get_checkpoint().await.time_ms > time_ms).await;
+        self.wait_for_all_banks().await;
     }
 
     pub async fn get_status(&self) -> LedgerStatus {

@@ -1,13 +1,14 @@
 //! Old copies of a wallet, restores, and the payments that an earlier copy left in flight.
 
-use crate::common::{retry_until_ok, wait_until};
-use crate::gateway::{Behavior, Exchange};
+use crate::common::retry_until_ok;
+use crate::gateway::{Behavior, Exchange, get_account_body};
 use crate::network::{HOME_BANK, Network};
 use crate::user::{User, get_text};
+use septet_account::RequestTag;
 use septet_api::{ApiClient, ErrorCode};
 use septet_crypto::{AccountId, Address};
-use septet_first_circuit::{Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest, RequestTag};
-use septet_ledger::Payment;
+use septet_ledger::ProvenOperation;
+use septet_wallet::{Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest};
 use serde_json::Value;
 use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
 
@@ -34,7 +35,7 @@ impl User {
     }
 
     /// Kills a command when it submits the payment that follows `skipped_count` others, and returns that payment.
-    pub async fn intercept_payment(&self, arguments: &[&str], skipped_count: usize) -> Option<Payment> {
+    pub async fn intercept_payment(&self, arguments: &[&str], skipped_count: usize) -> Option<ProvenOperation> {
         let ((sender, receiver), mut skipped_bodies) = (std::sync::mpsc::channel(), BTreeSet::new());
         let is_last = move |exchange: &Exchange| {
             if exchange.is_submission() && skipped_bodies.len() < skipped_count {
@@ -45,7 +46,7 @@ impl User {
                 && sender.send(exchange.body.clone()).is_ok()
         };
         self.interrupt_command(arguments, is_last).await;
-        receiver.try_recv().ok().map(|body| Payment::from_bytes(&body).unwrap())
+        receiver.try_recv().ok().map(|body| ProvenOperation::from_bytes(&body).unwrap())
     }
 
     /// Writes `batch.csv`, with one row for each payee and amount.
@@ -61,8 +62,8 @@ impl User {
 }
 
 /// Submits `payment` until a bank certifies or rejects it.
-pub async fn deliver_payment(client: ApiClient, payment: Payment) {
-    retry_until_ok(async || match client.submit_payment(&payment).await {
+pub async fn deliver_payment(client: ApiClient, payment: ProvenOperation) {
+    retry_until_ok(async || match client.submit_operation(&payment, Duration::ZERO).await {
         Err(error) if error.get_code().is_none_or(ErrorCode::is_transient) => Err(error),
         _ => Ok(()),
     })
@@ -99,11 +100,8 @@ async fn finds_what_a_newer_copy_did_in_a_plain_sync() {
     assert_eq!(report["balance"]["available"], "120.00");
     assert_eq!(report["new_entries"][0]["tag"], get_tag(&paid_request));
 
-    // Without a sync the copy repeats the lookup tag, and must not attribute the payment to its own request.
+    // The first copy has deleted the messages, so this one finds the payment in its snapshot.
     user.restore_backup(&second_backup);
-    let own_request = user.create_requests(1).await[0].to_string();
-    assert_eq!(get_lookup_tag(&own_request), get_lookup_tag(&paid_request));
-    assert_ne!(get_tag(&own_request), get_tag(&paid_request));
     let report = user.run_command(&["sync"]).await;
     assert_eq!(report["balance"]["available"], "120.00");
     assert_eq!(report["new_entries"][0]["tag"], get_tag(&paid_request));
@@ -134,7 +132,7 @@ async fn pays_no_row_twice_beside_a_delayed_payment() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 150_000), User::create(&network, 0));
     let address = payee.get_address().to_string();
-    // Paying so many rows in parallel would leave flagged notes from which two copies could pay independently.
+    // So many rows leave money in several subaccounts, from which two copies can pay independently.
     let amounts = [
         12, 11, 11, 14, 14, 12, 11, 10, 14, 12, 10, 12, 11, 14, 10, 10, 13, 14, 13, 10, 10, 11, 12, 11, 12, 10, 11, 14,
         12, 13, 11, 10,
@@ -145,29 +143,28 @@ async fn pays_no_row_twice_beside_a_delayed_payment() {
     let rows = [52, 23, 59, 41, 37, 29, 47, 31].map(|amount| (address.as_str(), amount));
     payer.write_batch(rows);
     payer.gateways.take_exchanges();
-    payer.intercept_payment(&arguments, 1).await.unwrap();
-    assert_eq!(payer.run_command(&["balance"]).await["pending_count"], 1);
-    network.wait_for_anchor().await;
+    // The banks keep the first submission of each subaccount.
+    payer.set_connection(None, 3);
+    payer
+        .gateways
+        .set_policy(|exchange| if exchange.is_submission() { Behavior::DropRequest } else { Behavior::Forward });
+    assert_eq!(payer.get_error_code(&arguments).await, "pending");
     let submissions = payer.gateways.take_exchanges().into_iter().filter(Exchange::is_submission);
     let delayed_bodies: BTreeSet<_> = submissions.map(|exchange| exchange.body).collect();
+    assert!(delayed_bodies.len() > 1, "the batch has used one subaccount");
+    payer.gateways.set_policy(|_| Behavior::Forward);
 
-    // With fewer rows, the restored wallet has no need for most of its notes.
+    // With one row, the restored wallet has no need for most of its subaccounts.
     payer.restore_from_seed().await;
-    payer.write_batch([rows[1], rows[0]]);
+    payer.write_batch([rows[1]]);
     assert_eq!(payer.pay_batch("second").await, 1);
-    network.wait_for_anchor().await;
-    let expected = payee.sync_balance().await;
     for body in delayed_bodies {
-        deliver_payment(network.clients[0].clone(), Payment::from_bytes(&body).unwrap()).await;
+        deliver_payment(network.clients[0].clone(), ProvenOperation::from_bytes(&body).unwrap()).await;
     }
     network.wait_for_anchor().await;
-    assert_eq!(
-        payee.sync_balance().await,
-        expected,
-        "a payment of the lost wallet committed after one of the restored"
-    );
     payer.write_batch(rows.into_iter().rev());
-    assert_eq!(payer.pay_batch("second").await, 6);
+    payer.pay_batch("second").await;
+    assert_eq!(payer.pay_batch("second").await, 0);
     network.wait_for_anchor().await;
     assert_eq!(payee.sync_balance().await, format!("{}.00", amounts.iter().sum::<u32>() + 319));
 }
@@ -212,13 +209,13 @@ async fn pays_once_when_a_killed_command_commits_late() {
     let address = payee.get_address().to_string();
     let arguments = ["pay", &address, "--amount", "1"];
     for next_arguments in [&arguments[..], &["sync"]] {
-        for request_count in [0, 3, 6, 9, 15, usize::MAX] {
+        for request_count in [0, 2, 4, 7, 12, usize::MAX] {
             let payment = payer.intercept_payment(&arguments, 0).await.unwrap();
             let mut delivery = Some((network.clients[0].clone(), payment.clone()));
             let mut request_indexes = 0..request_count;
             payer.gateways.set_policy(move |_| {
                 if let Some((client, payment)) = delivery.take_if(|_| request_indexes.next().is_none()) {
-                    tokio::spawn(async move { client.submit_payment(&payment).await });
+                    tokio::spawn(async move { client.submit_operation(&payment, Duration::ZERO).await });
                 }
                 Behavior::Forward
             });
@@ -318,7 +315,7 @@ async fn renumbers_a_row_after_an_old_copy_finds_its_payment() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
     let backup = payer.create_backup();
-    payer.open_first_circuit_wallet().pay(&create_row_instruction(&payee, 1).await).await.unwrap();
+    payer.open_wallet().pay(create_row_instruction(&payee, 1).await).await.unwrap();
     network.wait_for_anchor().await;
     payer.restore_backup(&backup);
     payer.write_batch([(payee.create_request("120", "").await.as_str(), 120)]);
@@ -332,7 +329,7 @@ async fn finds_a_paid_row_after_any_number_of_unpaid_ids() {
     let (payer, payee, other) =
         tokio::join!(User::create(&network, 50_000), User::create(&network, 0), User::create(&network, 0));
     let instruction = create_row_instruction(&payee, 9_999).await.with_group(PaymentGroup::derive("random"));
-    payer.open_first_circuit_wallet().pay(&instruction).await.unwrap();
+    payer.open_wallet().pay(instruction).await.unwrap();
     network.wait_for_anchor().await;
     for (user, amount) in [(&payee, 200), (&other, 120)] {
         payer.write_batch([(user.get_address().to_string().as_str(), amount)]);
@@ -426,9 +423,8 @@ async fn pays_a_replaced_payee_once_after_the_pending_row_has_expired() {
         tokio::join!(User::create(&network, 10_000), User::create(&network, 0), User::create(&network, 0));
     payer.write_batch([(first.get_address().to_string().as_str(), 30)]);
     let attempt = payer.intercept_payment(&["pay", "--batch", "batch.csv", "--id", "first"], 0).await.unwrap();
-    let expiry_ms = attempt.body.anchor_time_ms + ANCHOR_LIFETIME_MS;
-    wait_until("the attempt expires", async || network.get_checkpoint().await.time_ms >= expiry_ms).await;
-    network.wait_for_all_banks().await;
+    let expiry_ms = get_account_body(&attempt).header.anchor_time_ms + ANCHOR_LIFETIME_MS;
+    network.wait_for_time(expiry_ms).await;
     payer.write_batch([(second.get_address().to_string().as_str(), 30)]);
     for expected in [1, 0] {
         assert_eq!(payer.pay_batch("first").await, expected);
@@ -441,7 +437,7 @@ async fn pays_a_replaced_payee_once_after_the_pending_row_has_expired() {
 async fn refuses_a_row_that_combines_many_rows_with_a_paid_one() {
     let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
-    let (mut wallet, mut requests) = (payee.open_first_circuit_wallet(), Vec::new());
+    let (wallet, mut requests) = (payee.open_wallet(), Vec::new());
     for hour_count in (1..=30).rev() {
         let request = wallet.create_request(None, Memo::default(), Duration::from_hours(hour_count)).await;
         requests.push(request.unwrap().to_string());
@@ -468,8 +464,7 @@ async fn frees_the_alias_of_an_expired_payment() {
     payer.try_command(&["pay", &first_request]).await.unwrap_err();
     payer.try_command(&["pay", &first_request, "--id", "rent"]).await.unwrap_err();
     let expiry_ms = network.get_checkpoint().await.time_ms + ANCHOR_LIFETIME_MS;
-    wait_until("the attempt expires", async || network.get_checkpoint().await.time_ms >= expiry_ms).await;
-    network.wait_for_all_banks().await;
+    network.wait_for_time(expiry_ms).await;
     payer.gateways.set_policy(|_| Behavior::Forward);
     assert_eq!(payer.sync_balance().await, "100.00");
     payer.run_command(&["pay", &first_request]).await;

@@ -76,8 +76,7 @@ pub async fn start_relay(gateways: &Arc<Gateways>, devnet: &Devnet) -> Option<St
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (own_relay, proxy_address) = (server.get_address(), proxy.local_addr().unwrap());
     // The server does not tell the client's port, so a random one stands for it.
-    let describe_client =
-        |ip| Some(ConnectInfo(Connection { id: rand::random(), peer: SocketAddr::new(ip, rand::random()) }));
+    let describe_client = |ip| Some(ConnectInfo(Connection { peer: SocketAddr::new(ip, rand::random()) }));
     tokio::spawn(server.serve_admitted_clients(router, describe_client));
     let relay_ports: Vec<_> = relays.iter().map(|relay| relay.address.port()).collect();
     tokio::spawn(async move {

@@ -54,19 +54,17 @@ async fn reports_a_partly_paid_batch_with_its_receipts() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn writes_the_receipt_that_a_delayed_payment_needs() {
-    let network = Network::start_with_notes(49_000).await;
+async fn delivers_a_pending_payment_whichever_command_completes_it() {
+    let network = Network::start().await;
     let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
     let address = payee.get_address().to_string();
-    let arguments = ["pay", &address, "--amount", "40"];
-    payer.intercept_payment(&arguments, 0).await.unwrap();
-    let backup = payer.create_backup();
-    network.commit_outputs(&vec![None; 8_300]).await;
     payer.write_batch([(payer.get_address().to_string().as_str(), 1)]);
-    for arguments in [&arguments[..], &["sync"], &["pay", "--batch", "batch.csv", "--id", "first"]] {
-        payer.restore_backup(&backup);
-        let receipt = payer.get_path(&get_text(&payer.run_command(arguments).await["required_receipts"][0]));
-        assert_eq!(payee.run_command(&["receive", receipt.to_str().unwrap()]).await["balance"]["available"], "40.00");
+    let batch = ["pay", "--batch", "batch.csv", "--id", "first"];
+    for (id, next_arguments) in [("1", None), ("2", Some(&["sync"][..])), ("3", Some(&batch))] {
+        let arguments = ["pay", &address, "--amount", "1", "--id", id];
+        payer.intercept_payment(&arguments, 0).await.unwrap();
+        payer.run_command(next_arguments.unwrap_or(&arguments)).await;
+        assert_eq!(payee.sync_balance().await, format!("{id}.00"));
     }
 }
 

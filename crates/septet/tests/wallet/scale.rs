@@ -3,17 +3,14 @@
 use crate::common::wait_until;
 use crate::gateway::Exchange;
 use crate::network::Network;
-use crate::traffic::{create_output, simulate_proof};
+use crate::sessions::WITHDRAW;
+use crate::traffic::{SimulatedProver, create_output};
 use crate::user::{RESTORE_WITHOUT_SCAN, User, select_after};
-use septet_api::{
-    endpoint::PAYMENTS,
-    reads::{Share, Table},
-};
-use septet_proof::circuit::synthesize_assignment;
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    fs,
-};
+use futures::future::BoxFuture;
+use septet_api::reads::Share;
+use septet_proof::{Proof, circuit::synthesize_assignment};
+use septet_wallet::{Instruction, Options, ProofTask, Prover};
+use std::{collections::BTreeMap, sync::Arc};
 
 const SYNC_BUDGET_BYTES: usize = 520_000;
 /// A payment and a sync that finds it, without HTTP headers.
@@ -35,28 +32,20 @@ fn count_bytes(exchanges: &[Exchange]) -> usize {
     BTreeMap::from_iter(sizes).values().sum()
 }
 
-/// Checks that the exchanges of `user` since the last call have fewer than `budget_bytes`.
-fn assert_within_budget(user: &User, budget_bytes: usize) {
-    let byte_count = count_bytes(&user.gateways.take_exchanges());
-    println!("{byte_count} of {budget_bytes} bytes");
-    assert!(byte_count < budget_bytes, "{byte_count} of {budget_bytes} bytes");
+/// Returns the bytes that `user` has exchanged with banks and hosts since the last call, and its requests to banks.
+fn take_traffic(user: &User) -> (usize, Vec<Exchange>) {
+    let (exchanges, requests) = (user.gateways.take_exchanges(), user.gateways.take_host_requests());
+    // A slow host's request is repeated at the other. A mailbox's requests differ for each host.
+    let sizes =
+        requests.iter().map(|request| ((&request.path, &request.body), request.body.len() + request.response_size));
+    (count_bytes(&exchanges) + BTreeMap::from_iter(sizes).values().sum::<usize>(), exchanges)
 }
 
-/// Returns the exchanges of `run_command`, from the first run in which no bank is slow enough to be replaced.
-async fn record_unhedged_run(user: &User, mut run_command: impl AsyncFnMut()) -> Vec<Exchange> {
-    let mut exchanges = Vec::new();
-    wait_until("three connections suffice", async || {
-        run_command().await;
-        exchanges = user.gateways.take_exchanges();
-        // The gateways speak HTTP/1.1, in which cancelling a backup submission closes its connection.
-        let is_change = |exchange: &&Exchange| matches!(exchange.list_tables()[..], [Table::Change { .. }]);
-        let connections =
-            exchanges.iter().filter(|exchange| !is_change(exchange)).map(|exchange| (exchange.bank, exchange.peer));
-        let banks = exchanges.iter().map(|exchange| exchange.bank);
-        connections.collect::<BTreeSet<_>>().len() <= 3 && banks.collect::<BTreeSet<_>>().len() <= 3
-    })
-    .await;
-    exchanges
+/// Checks that the traffic of `user` since the last call has fewer than `budget_bytes`.
+fn assert_within_budget(user: &User, budget_bytes: usize) {
+    let byte_count = take_traffic(user).0;
+    println!("{byte_count} of {budget_bytes} bytes");
+    assert!(byte_count < budget_bytes, "{byte_count} of {budget_bytes} bytes");
 }
 
 /// The wallet's hashing and decryption are proportional to what it downloads, so the budgets bound its CPU time too.
@@ -71,9 +60,9 @@ async fn bounds_requests_and_bytes_on_a_large_ledger() {
             outputs.push(Some(create_output(&request, 100, 100)));
             outputs.extend(vec![None; unrelated_count / 10]);
         }
-        network.commit_outputs(&outputs).await;
+        network.deliver_outputs(&payee.get_address(), &outputs).await;
         network.wait_for_anchor().await;
-        payee.gateways.take_exchanges();
+        take_traffic(&payee);
         assert_eq!(payee.sync_balance().await, expected);
         assert_within_budget(&payee, SYNC_BUDGET_BYTES);
     }
@@ -81,20 +70,21 @@ async fn bounds_requests_and_bytes_on_a_large_ledger() {
     let other_payee = User::create(&network, 0).await;
     other_payee.gateways.prevent_read_retries();
     other_payee.sync_balance().await;
-    let payment = record_unhedged_run(&payer, async || {
-        let request = other_payee.create_request("1", "").await;
-        network.wait_for_anchor().await;
-        payer.run_command(&["pay", &request]).await;
+    // The first payment downloads the proving key, and a slow host makes any of them ask the banks.
+    let mut payment_size = 0;
+    wait_until("a payment sends the banks only its submission", async || {
+        payer.run_command(&["pay", &other_payee.create_request("1", "").await]).await;
+        let exchanges;
+        (payment_size, exchanges) = take_traffic(&payer);
+        exchanges.iter().all(Exchange::is_submission)
     })
     .await;
-    let first_submission = payment.iter().position(Exchange::is_submission).unwrap();
-    assert!(first_submission == 3 && payment[..3].iter().all(Exchange::is_context), "{payment:#?}");
     other_payee.sync_balance().await;
-    other_payee.gateways.take_exchanges();
+    take_traffic(&other_payee);
     payer.run_command(&["pay", &other_payee.create_requests(1).await[0].to_string(), "--amount", "1"]).await;
     network.wait_for_anchor().await;
     assert_eq!(other_payee.run_command(&["sync"]).await["new_entries"].as_array().unwrap().len(), 1);
-    assert_within_budget(&other_payee, PAYMENT_BUDGET_BYTES - count_bytes(&payment));
+    assert_within_budget(&other_payee, PAYMENT_BUDGET_BYTES.saturating_sub(payment_size));
 
     for user in [&payer, &payee] {
         let history = user.run_command(&["history"]).await;
@@ -103,26 +93,39 @@ async fn bounds_requests_and_bytes_on_a_large_ledger() {
         assert_eq!(user.run_command(&["history"]).await, history);
     }
     // The old wallet pays after the restore has ended.
-    let restored_file = fs::read(payee.get_path("septet-wallet/wallet.bin")).unwrap();
+    let backup = payee.create_backup();
     payee.run_command(&["withdraw", "--amount", "1", "--beneficiary", "DE02120300000000202051"]).await;
-    payee.write_file("septet-wallet/wallet.bin", restored_file);
+    payee.restore_backup(&backup);
     network.wait_for_all_banks().await;
     assert_eq!(payee.sync_balance().await, "19.00");
 }
 
-/// The window of the change starts in the previous directory, which the restore must not search repeatedly.
+/// The window of the state starts in the previous directory, which the restore must not search repeatedly.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn restores_change_that_follows_a_directory_boundary() {
+async fn restores_a_state_that_follows_a_directory_boundary() {
     const MAX_REQUEST_COUNT: usize = 1_000;
     let network = Network::start_with_notes(1 << 16).await;
     let user = User::create(&network, 1_000).await;
-    user.open_first_circuit_wallet().merge_note(None).await.unwrap();
+    user.run_command(&WITHDRAW).await;
     network.commit_outputs(&[None; 300]).await;
     network.wait_for_anchor().await;
     user.delete_wallet().await;
     let is_interrupted = user.interrupt_command(&RESTORE_WITHOUT_SCAN, select_after(MAX_REQUEST_COUNT, "/")).await;
     assert!(!is_interrupted, "the restore sent {MAX_REQUEST_COUNT} requests");
-    assert_eq!(user.run_command(&["balance"]).await["available"], "10.00");
+    assert_eq!(user.run_command(&["balance"]).await["available"], "9.00");
+}
+
+/// Checks each witness against every constraint of its circuit, and replaces only the prover's group arithmetic.
+struct CheckingProver(SimulatedProver);
+
+impl Prover for CheckingProver {
+    fn prove(&self, task: ProofTask) -> BoxFuture<'static, Result<Proof, String>> {
+        match &task {
+            ProofTask::Account(task) => drop(synthesize_assignment(&task.0, &task.1).unwrap()),
+            ProofTask::Sweep(task) => drop(synthesize_assignment(&task.0, &task.1).unwrap()),
+        }
+        self.0.prove(task)
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -130,25 +133,13 @@ async fn spends_fragmented_balance() {
     let network = Network::start().await;
     let (merchant, supplier) = tokio::join!(User::create(&network, 0), User::create(&network, 0));
     network.pay_new_requests(&merchant, 1_000, 5).await;
-    assert_eq!(merchant.sync_balance().await, "50.00");
     let request = supplier.create_request("50", "").await;
-    assert!(merchant.interrupt_command(&["pay", &request], select_after(3 * 110, PAYMENTS.path)).await);
+    merchant.intercept_payment(&["pay", &request], 2).await.unwrap();
 
-    let (mut wallet, (sender, receiver)) = (merchant.open_first_circuit_wallet(), std::sync::mpsc::channel());
-    wallet.set_progress_handler(Box::new(move |progress| sender.send(progress).unwrap()));
-    // The payments above had real proofs. Each remaining witness must satisfy every constraint of the circuit, and only
-    // the prover's group arithmetic is replaced.
-    wallet.set_prover(|_, inputs, witness| {
-        Ok(synthesize_assignment(inputs, witness).map(|_| simulate_proof(inputs.clone()))?)
-    });
-    wallet
-        .pay(&septet_first_circuit::Instruction::for_request(&request.parse().unwrap(), None).unwrap())
-        .await
-        .unwrap();
-    assert_eq!(wallet.get_balance().available, 0);
-    let reports: Vec<_> = receiver.try_iter().collect();
-    assert!(reports.len() > 20 && reports.is_sorted_by_key(|report| report.completed), "{reports:?}");
-    assert!(reports.iter().all(|report| (850..1000).contains(&report.total)), "the merge restarted: {reports:?}");
-    network.wait_for_all_banks().await;
+    let prover = Arc::new(CheckingProver(network.create_prover().await));
+    let wallet = merchant.open_with_options(Options { prover: Some(prover), ..Options::for_shop() });
+    wallet.pay(Instruction::for_request(&request.parse().unwrap(), None).unwrap()).await.unwrap();
+    assert_eq!(wallet.get_status().available, 0);
+    assert!(wallet.wait_for_deliveries(crate::common::TIMEOUT).await);
     assert_eq!(supplier.sync_balance().await, "50.00");
 }

@@ -80,9 +80,8 @@ async fn measure_sync() {
     let recipient = User::create(&network, 0).await;
     for unrelated_count in [10_000, 100_000] {
         for request in recipient.create_requests(10).await {
-            network
-                .commit_outputs(&[vec![Some(create_output(&request, 1, 1))], vec![None; unrelated_count / 10]].concat())
-                .await;
+            let outputs = [vec![Some(create_output(&request, 1, 1))], vec![None; unrelated_count / 10]].concat();
+            network.deliver_outputs(&request.address, &outputs).await;
         }
         let report = measure_command(&recipient, &format!("10 new payments among {unrelated_count}"), &["sync"]).await;
         assert_eq!(report["new_entries"].as_array().unwrap().len(), 10);
@@ -117,11 +116,11 @@ async fn measure_cohort() {
         let outputs = vec![None; 128 * count as usize];
         tokio::join!(network.commit_outputs(&outputs), register_accounts);
         network.wait_for_anchor().await;
-        let wallet_file = std::fs::read(user.get_path("septet-wallet/wallet.bin")).unwrap();
+        let backup = user.create_backup();
         for _ in 0..3 {
             user.delete_wallet().await;
             assert_eq!(measure_command(&user, label, &RESTORE_WITHOUT_SCAN).await["balance"]["available"], "1.00");
-            user.write_file("septet-wallet/wallet.bin", &wallet_file);
+            user.restore_backup(&backup);
             assert_eq!(measure_command(&user, label, &["sync"]).await["balance"]["available"], "1.00");
         }
     }

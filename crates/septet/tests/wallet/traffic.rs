@@ -1,18 +1,23 @@
 //! Other people's payments, with simulated proofs. The payer follows the protocol document, not the wallet's code.
 
-use crate::common::{create_identity, wait_until};
+use crate::common::{TIMEOUT, create_identity, retry_until_ok, wait_until};
 use crate::network::Network;
 use crate::user::User;
 use chacha20poly1305::{ChaCha20Poly1305, KeyInit, Nonce, aead::Aead};
-use futures::{StreamExt, stream};
-use septet_bench::simulator::{PaymentDrafter, Roots, SIMULATOR};
+use futures::{StreamExt, future::BoxFuture, stream};
+use septet_bench::simulator::{
+    ACCOUNT_SIMULATOR, AccountPayment, PaymentDrafter, ProvingCircuit, Roots, SWEEP_SIMULATOR,
+};
 use septet_console::ConsoleClient;
 use septet_console::model::{OfficerRole, RegistrationRequest};
-use septet_crypto::{AccountId, Amount, BankId, EscrowPlaintext, Hasher, Note, Nullifier, SpendingKey};
-use septet_first_circuit::{Memo, PaymentRequest};
-use septet_ledger::{NoteCiphertext, NoteTag, OutputNote, Payment, PaymentBody};
-use septet_proof::{Proof, PublicInputs};
-use std::time::Duration;
+use septet_crypto::{AccountId, Address, Amount, BankId, EscrowPlaintext, Hasher, Note, Nullifier, SpendingKey};
+use septet_ledger::{AccountBody, NoteCiphertext, NoteTag, OutputNote, ProvenOperation, view::CommittedOperation};
+use septet_mailbox::{Message, Receipt};
+use septet_mailbox_client::MailboxClient;
+use septet_oblivious::{Discovery, ObliviousClient, RelayOptions};
+use septet_proof::{Proof, circuit::Circuit};
+use septet_wallet::{Memo, Options, PaymentRequest, ProofTask, Prover};
+use std::{sync::Arc, time::Duration};
 use x25519_dalek::{X25519_BASEPOINT_BYTES, x25519};
 
 /// Pays `amount` to `request`, while the ciphertext claims `claimed_amount`. Every call reuses the same randomness.
@@ -57,34 +62,136 @@ pub fn derive_payment_tag(tag: NoteTag, nullifier: &Nullifier) -> NoteTag {
     NoteTag([&authenticator.0[..3], &tag.0[3..5], &request_id.0[5..16]].concat().try_into().unwrap())
 }
 
-pub fn set_output(body: &mut PaymentBody, output: &Option<OutputNote>) {
+pub fn set_output(body: &mut AccountBody, output: &Option<OutputNote>) {
     if let Some(output) = output {
-        body.outputs[1] = OutputNote { tag: derive_payment_tag(output.tag, &body.nullifiers[0]), ..*output };
+        body.output = OutputNote { tag: derive_payment_tag(output.tag, &body.transition.state_nullifier), ..*output };
+    }
+}
+
+/// Proves any statement with the trapdoor of the tests' parameters.
+#[derive(Clone, Copy)]
+pub struct SimulatedProver {
+    account_version: u8,
+    sweep_version: u8,
+}
+
+impl Prover for SimulatedProver {
+    fn prove(&self, task: ProofTask) -> BoxFuture<'static, Result<Proof, String>> {
+        let rng = &mut rand::rng();
+        let proofs = match task {
+            ProofTask::Account(task) => ACCOUNT_SIMULATOR
+                .finish_proofs(self.account_version, &[(&ACCOUNT_SIMULATOR.start_proofs(1, rng)[0], task.0)]),
+            ProofTask::Sweep(task) => {
+                SWEEP_SIMULATOR.finish_proofs(self.sweep_version, &[(&SWEEP_SIMULATOR.start_proofs(1, rng)[0], task.0)])
+            }
+        };
+        Box::pin(std::future::ready(Ok(proofs[0])))
+    }
+}
+
+/// Creates operations under one anchor.
+pub struct Traffic {
+    drafter: PaymentDrafter,
+    circuit: ProvingCircuit,
+    roots: Roots,
+}
+
+impl Traffic {
+    /// Returns one operation for each of `items`, after `edit_body` has changed it.
+    pub fn simulate_operations<T>(
+        &self,
+        items: &[T],
+        edit_body: impl Fn(&mut AccountBody, &T),
+    ) -> Vec<ProvenOperation> {
+        let plaintext =
+            EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: Amount(3) };
+        let drafts = self.drafter.draft_payments(&vec![plaintext; items.len()], &mut rand::rng());
+        let payments =
+            self.drafter.complete_account_payments(&self.circuit, drafts.iter().map(|draft| (draft, self.roots)));
+        let edit_payment = |(AccountPayment { mut body, mut proof }, item)| {
+            let proved_body = body.clone();
+            edit_body(&mut body, item);
+            if body != proved_body {
+                let month_key = &self.circuit.month.unwrap().1;
+                let inputs = body.to_public_inputs(body.compute_hash(), self.drafter.escrow_key, month_key);
+                let partial = &ACCOUNT_SIMULATOR.start_proofs(1, &mut rand::rng())[0];
+                proof = ACCOUNT_SIMULATOR.finish_proofs(self.circuit.version, &[(partial, inputs)])[0];
+            }
+            (body, proof).into()
+        };
+        payments.into_iter().zip(items).map(edit_payment).collect()
     }
 }
 
 impl Network {
-    /// Commits one payment for each of `outputs`. `None` pays an unrelated account.
+    pub async fn create_prover(&self) -> SimulatedProver {
+        let parameters = self.get_status().await.parameters;
+        let get_version = |circuit| parameters.find_circuit(circuit).unwrap().circuit_version;
+        SimulatedProver { account_version: get_version(&Circuit::ACCOUNT), sweep_version: get_version(&Circuit::SWEEP) }
+    }
+
+    /// Returns `options` with simulated proofs and without delays.
+    pub async fn create_options(&self, mut options: Options) -> Options {
+        options.settings.max_delay_ms = 0;
+        Options { prover: Some(Arc::new(self.create_prover().await)), ..options }
+    }
+
+    pub async fn create_traffic(&self) -> Traffic {
+        let (checkpoint, parameters) = retry_until_ok(async || {
+            let checkpoint = self.get_checkpoint().await;
+            let parameters = self.clients[0].get_parameters(&checkpoint.parameters_hash).await;
+            parameters.map(|parameters| (checkpoint, parameters))
+        })
+        .await;
+        let (month, &month_key) = parameters.find_month_key(checkpoint.anchor.time_ms).unwrap();
+        let version = self.create_prover().await.account_version;
+        Traffic {
+            drafter: PaymentDrafter::new(checkpoint.ledger_id, parameters.public.escrow_key.unwrap()),
+            circuit: ProvingCircuit { version, month: Some((month, month_key)) },
+            roots: Roots { anchor: checkpoint.anchor, freeze_root: checkpoint.freeze_root },
+        }
+    }
+
+    /// Commits one payment for each of `outputs`, and tells no payee. `None` pays an unrelated account.
     pub async fn commit_outputs(&self, outputs: &[Option<OutputNote>]) {
         self.commit_payments(outputs, set_output).await;
     }
 
-    /// Commits one payment for each of `items`, after `edit_body` has changed it.
-    pub async fn commit_payments<T>(&self, items: &[T], edit_body: impl Fn(&mut PaymentBody, &T)) {
-        let status = self.get_status().await;
-        let (checkpoint, escrow_key) = (status.certified_checkpoint.checkpoint, status.parameters.escrow_key.unwrap());
-        let (drafter, roots) = (
-            PaymentDrafter::new(checkpoint.ledger_id, escrow_key),
-            Roots { anchor: checkpoint.anchor, freeze_root: checkpoint.freeze_root },
-        );
-        let payments = items.chunks(256).flat_map(|items| simulate_payments(&drafter, roots, items, &edit_body));
-        let submissions = stream::iter(payments.zip(self.clients.iter().cycle()));
-        submissions
-            .for_each_concurrent(256, |(payment, client)| {
-                wait_until("a payment commits", async move || client.submit_payment(&payment).await.is_ok())
+    /// Like [`Self::commit_outputs`], and stores the receipt of each output in the mailboxes of `payee`.
+    pub async fn deliver_outputs(&self, payee: &Address, outputs: &[Option<OutputNote>]) {
+        let operations = self.commit_payments(outputs, set_output).await.into_iter().zip(outputs);
+        self.deliver_receipts(payee, operations.filter_map(|(committed, output)| output.and(Some(committed)))).await;
+    }
+
+    pub async fn deliver_receipts(&self, payee: &Address, operations: impl IntoIterator<Item = CommittedOperation>) {
+        let discovery = Discovery::from_network(&self.devnet.network).unwrap().unwrap();
+        let hosts = MailboxClient::new(ObliviousClient::new(discovery, RelayOptions::new(None).unwrap()));
+        let deliver_receipt = async |committed| {
+            let message = Message::Receipt(Receipt { committed, location: None }.into());
+            let mut delivery = hosts.prepare_delivery(&payee.encryption_key, &message, &mut rand::rng()).unwrap();
+            wait_until("both hosts have the receipt", async || {
+                hosts.deliver_message(&mut delivery, TIMEOUT).await.is_ok() && delivery.is_complete()
             })
             .await;
+        };
+        stream::iter(operations).for_each_concurrent(32, deliver_receipt).await;
+    }
+
+    /// Commits one payment for each of `items`, after `edit_body` has changed it.
+    pub async fn commit_payments<T>(
+        &self,
+        items: &[T],
+        edit_body: impl Fn(&mut AccountBody, &T),
+    ) -> Vec<CommittedOperation> {
+        let traffic = self.create_traffic().await;
+        let operations = items.chunks(256).flat_map(|items| traffic.simulate_operations(items, &edit_body));
+        let submissions = stream::iter(operations.zip(self.clients.iter().cycle())).map(async |(operation, client)| {
+            let certificate = retry_until_ok(async || client.submit_operation(&operation, Duration::ZERO).await).await;
+            CommittedOperation { operation: operation.get_operation().clone(), certificate }
+        });
+        let committed = submissions.buffered(512).collect().await;
         self.wait_for_all_banks().await;
+        committed
     }
 
     /// Registers `count` accounts of other people.
@@ -104,43 +211,17 @@ impl Network {
     /// Pays `amount` to each of `count` new requests of `user`.
     pub async fn pay_new_requests(&self, user: &User, count: usize, amount: u64) {
         let requests = user.create_requests(count).await;
-        self.commit_outputs(
-            &requests.iter().map(|request| Some(create_output(request, amount, amount))).collect::<Vec<_>>(),
-        )
-        .await;
+        let outputs = Vec::from_iter(requests.iter().map(|request| Some(create_output(request, amount, amount))));
+        self.deliver_outputs(&requests[0].address, &outputs).await;
     }
 }
 
 impl User {
     pub async fn create_requests(&self, count: usize) -> Vec<PaymentRequest> {
-        let (mut wallet, mut requests) = (self.open_first_circuit_wallet(), Vec::new());
+        let (wallet, mut requests) = (self.open_wallet(), Vec::new());
         for _ in 0..count {
             requests.push(wallet.create_request(None, Memo::default(), Duration::from_hours(1)).await.unwrap());
         }
         requests
     }
-}
-
-pub fn simulate_proof(inputs: PublicInputs) -> Proof {
-    SIMULATOR.finish_proofs(septet_proof::CIRCUIT_VERSION, &[(&SIMULATOR.start_proofs(1, &mut rand::rng())[0], inputs)])
-        [0]
-}
-
-pub fn simulate_payments<T>(
-    drafter: &PaymentDrafter,
-    roots: Roots,
-    items: &[T],
-    edit_body: impl Fn(&mut PaymentBody, &T),
-) -> Vec<Payment> {
-    let plaintext = EscrowPlaintext { sender: AccountId(1.into()), recipient: AccountId(2.into()), amount: Amount(3) };
-    let drafts = drafter.draft_payments(&vec![plaintext; items.len()], &mut rand::rng());
-    let mut payments = drafter.complete_drafts(drafts.iter().map(|draft| (draft, roots)));
-    for (Payment { body, proof }, item) in payments.iter_mut().zip(items) {
-        let proved_body = body.clone();
-        edit_body(body, item);
-        if *body != proved_body {
-            *proof = simulate_proof(body.to_public_inputs(body.compute_hash(), drafter.escrow_key));
-        }
-    }
-    payments
 }

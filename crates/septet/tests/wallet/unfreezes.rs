@@ -1,17 +1,17 @@
 //! Payments while the banks lift the freezes of other accounts.
 
 use crate::common::commit_order;
-use crate::gateway::Behavior;
+use crate::gateway::{Behavior, HostBehavior};
 use crate::network::Network;
-use crate::sessions::WITHDRAW;
+use crate::sessions::create_withdrawal;
 use crate::user::User;
-use septet_api::reads::Table;
 use septet_console::model::OrderRequest;
 use septet_crypto::AccountId;
 use septet_ledger::OrderKind;
+use septet_wallet::Options;
 use tokio::sync::{mpsc, oneshot};
 
-/// An unfreeze commits between each update of the wallet's freeze list and its next context.
+/// An unfreeze commits before each update of the wallet's freeze list, and before each submission.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pays_during_a_run_of_unfreezes() {
     let network = Network::start_with_genesis(|genesis| genesis.freeze_interval_ms = 0, |_| {}).await;
@@ -22,31 +22,36 @@ async fn pays_during_a_run_of_unfreezes() {
         freeze_ids.push(commit_order(&network.devnet, &freeze).await);
     }
     network.wait_for_all_banks().await;
-    let (context_sender, mut contexts) = mpsc::unbounded_channel();
-    user.gateways.set_policy(move |exchange| {
-        let is_update = exchange.list_tables().iter().any(|table| matches!(table, Table::FreezeUpdate { .. }));
-        let (sender, receiver) = oneshot::channel();
-        if exchange.is_context() {
-            context_sender.send((is_update, sender)).ok();
-            return Behavior::ForwardAfter(receiver);
-        }
-        Behavior::Forward
+    let (request_sender, mut held_requests) = mpsc::unbounded_channel();
+    let hold_request = move || {
+        let (sender, receiver) = oneshot::channel::<()>();
+        request_sender.send(sender).ok();
+        receiver
+    };
+    let hold_host_request = hold_request.clone();
+    user.gateways.set_host_policy(move |request| match request.path.starts_with("/v1/freeze") {
+        true => HostBehavior::ForwardAfter(hold_host_request()),
+        false => HostBehavior::Forward,
+    });
+    user.gateways.set_policy(move |exchange| match exchange.is_submission() || !exchange.list_tables().is_empty() {
+        true => Behavior::ForwardAfter(hold_request()),
+        false => Behavior::Forward,
     });
     let lift_freezes = async {
-        let mut was_update = false;
-        while let Some((is_update, _sender)) = contexts.recv().await {
-            if std::mem::replace(&mut was_update, is_update) && !is_update {
-                let freeze_id = freeze_ids.pop().expect("the wallet pays before the unfreezes end");
-                let unfreeze =
-                    OrderRequest::new_sample(OrderKind::Unfreeze, &format!("U-{}", freeze_ids.len()), [freeze_id]);
-                commit_order(&network.devnet, &unfreeze).await;
-                network.wait_for_all_banks().await;
-            }
+        while let Some(_sender) = held_requests.recv().await {
+            let freeze_id = freeze_ids.pop().expect("the wallet pays before the unfreezes end");
+            let unfreeze =
+                OrderRequest::new_sample(OrderKind::Unfreeze, &format!("U-{}", freeze_ids.len()), [freeze_id]);
+            commit_order(&network.devnet, &unfreeze).await;
+            network.wait_for_all_banks().await;
+            while held_requests.try_recv().is_ok() {}
         }
     };
+    let wallet = user.open_with_options(network.create_options(Options::default()).await);
     tokio::select! {
-        withdrawal = user.run_command(&WITHDRAW) => assert_eq!(withdrawal["balance"]["available"], "9.00"),
+        result = wallet.pay(create_withdrawal(100)) => drop(result.unwrap()),
         () = lift_freezes => unreachable!("the policy keeps the sender"),
     }
-    assert!(freeze_ids.len() < 8, "no unfreeze has overtaken the wallet");
+    assert_eq!(wallet.get_status().available, 900);
+    assert!(freeze_ids.len() < 7, "no unfreeze has overtaken both the update and the submission");
 }

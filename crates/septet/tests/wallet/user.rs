@@ -28,6 +28,8 @@ pub struct User {
 
 impl User {
     /// Creates a registered wallet that has synced a deposit of `amount` minor units.
+    ///
+    /// Its opening has a simulated proof, so it has yet to download the proving key.
     pub async fn create(network: &Network, amount: u64) -> Self {
         let mut network_file = network.devnet.network.clone();
         let gateways = Gateways::start(&mut network_file).await;
@@ -41,7 +43,9 @@ impl User {
             network.make_deposit(get_text(&account["account_id"]).parse().unwrap(), amount).await;
         }
         network.wait_for_all_banks().await;
-        assert_eq!(user.run_command(&["register"]).await["is_registered"], true);
+        let wallet = user.open_with_options(network.create_options(Options::default()).await);
+        wallet.wait_for_registration(TIMEOUT).await.unwrap();
+        assert!(wallet.get_status().is_registered);
         user
     }
 
@@ -80,7 +84,11 @@ impl User {
     }
 
     pub fn open_wallet(&self) -> Wallet {
-        Wallet::open(&self.get_path("septet-wallet"), PASSPHRASE, Options::default()).unwrap()
+        self.open_with_options(Options::default())
+    }
+
+    pub fn open_with_options(&self, options: Options) -> Wallet {
+        Wallet::open(&self.get_path("septet-wallet"), PASSPHRASE, options).unwrap()
     }
 
     /// Fails for the wallets that this version creates. Only the tests that have yet to be ported call it.

@@ -4,10 +4,9 @@ use super::Shop;
 use crate::common::retry_until_ok;
 use crate::network::Network;
 use crate::timing::format_percentiles;
-use crate::traffic::{set_output, simulate_payments};
+use crate::traffic::set_output;
 use crate::user::User;
 use futures::{StreamExt as _, stream::FuturesUnordered};
-use septet_bench::simulator::{PaymentDrafter, Roots};
 use std::time::Duration;
 use tokio::time::{Instant, sleep_until};
 
@@ -23,11 +22,8 @@ async fn measure_sales() {
     let merchant = User::create_direct(&network, 0, None).await;
     let shop = Shop::start(&merchant).await;
     shop.wait_for_pool().await;
-    let status = network.get_status().await;
-    let checkpoint = status.certified_checkpoint.checkpoint;
-    let drafter = PaymentDrafter::new(checkpoint.ledger_id, status.parameters.escrow_key.unwrap());
-    let roots = Roots { anchor: checkpoint.anchor, freeze_root: checkpoint.freeze_root };
-    let drafter = std::sync::Arc::new(drafter);
+    let checkpoint = network.get_checkpoint().await;
+    let traffic = std::sync::Arc::new(network.create_traffic().await);
 
     let start = Instant::now();
     let run_sale = async |index: u32| {
@@ -35,14 +31,13 @@ async fn measure_sales() {
         sleep_until(scheduled_time).await;
         let output = shop.create_sale(index as usize).await;
         let issue_latency = scheduled_time.elapsed();
-        let drafter = drafter.clone();
-        let payments = tokio::task::spawn_blocking(move || simulate_payments(&drafter, roots, &[output], set_output))
-            .await
-            .unwrap();
+        let traffic = traffic.clone();
+        let payments =
+            tokio::task::spawn_blocking(move || traffic.simulate_operations(&[output], set_output)).await.unwrap();
         let submit_payment = async {
             sleep_until(scheduled_time + CUSTOMER_DELAY).await;
             let client = &network.clients[index as usize % network.clients.len()];
-            retry_until_ok(async || client.submit_payment(&payments[0]).await).await;
+            retry_until_ok(async || client.submit_operation(&payments[0], Duration::ZERO).await).await;
             Instant::now()
         };
         let wait_for_payment = async {

@@ -12,7 +12,7 @@ use crate::user::{User, get_text};
 use rand::{RngExt as _, SeedableRng as _, rngs::StdRng, seq::IndexedRandom as _, seq::SliceRandom as _};
 use septet_console::model::OrderRequest;
 use septet_crypto::{AccountId, OrderId};
-use septet_ledger::{OrderKind, Payment};
+use septet_ledger::{OrderKind, ProvenOperation};
 use serde_json::{Value, json};
 
 const INITIAL_BALANCE: u64 = 100_000;
@@ -55,7 +55,7 @@ struct Model {
     balances: [u64; 2],
     backups: [Vec<Backup>; 2],
     invoices: Vec<Invoice>,
-    delayed_payments: Vec<Payment>,
+    delayed_payments: Vec<ProvenOperation>,
     merchant: User,
     merchant_id: AccountId,
     shop: Option<Shop>,
@@ -224,7 +224,7 @@ impl Model {
         let body = retry_until_ok(async || receiver.try_recv()).await;
         shop.kill_process().await;
         gateways.set_policy(|_| Behavior::Forward);
-        self.delayed_payments.push(Payment::from_bytes(&body).unwrap());
+        self.delayed_payments.push(ProvenOperation::from_bytes(&body).unwrap());
         if self.generator.random() {
             self.merchant.restore_backup(&backup);
         }
