@@ -5,11 +5,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use septet_api::ClientError;
-use septet_crypto::{AccountId, BankId, Digest, EscrowPlaintext, Nullifier, OrderId};
+use septet_crypto::{AccountId, Amount, BankId, Digest, EscrowPlaintext, Nullifier, OrderId};
 use septet_ledger::{Checkpoint, OrderKind, PaymentReference, ProvenBody, Sequence};
 use std::{
     collections::{BTreeMap, BTreeSet},
-    ops::Range,
+    ops::{AddAssign, Range, SubAssign},
     time::{Duration, SystemTime},
 };
 use tokio::time::Instant;
@@ -53,8 +53,6 @@ pub struct History {
     pub orders: Vec<OrderRecord>,
     /// Each distinct checkpoint that carried five valid signatures.
     pub checkpoints: Vec<Checkpoint>,
-    /// The balance that each real wallet showed after the run.
-    pub final_balances: Vec<(AccountId, u64)>,
     /// The effect of the injected faults, in time order. It is empty if the faults are not known.
     pub quorum_changes: Vec<QuorumChange>,
     /// The honest banks' processes that exited without being killed.
@@ -63,48 +61,126 @@ pub struct History {
     pub wallet_failures: Vec<String>,
     /// The number of status queries by outcome.
     pub status_queries: BTreeMap<String, u64>,
-    pub sessions: SessionHistory,
+    pub wallets: WalletHistory,
 }
 
-/// What the wallets with sessions of their own observed. It is empty unless the workload has a `[wallets]` table.
+/// What the wallets of the shipped library were asked to do, and what they reported.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct SessionHistory {
-    pub payments: Vec<SessionRecord>,
+pub struct WalletHistory {
+    pub payments: Vec<WholePayment>,
+    pub receptions: Vec<Reception>,
+    /// One for each wallet that has completed its last sync.
+    pub balances: Vec<WalletBalance>,
     pub syncs: Vec<SyncRecord>,
-    pub payer_traffic: Traffic,
-    pub payee_traffic: Traffic,
-    pub sync_traffic: Traffic,
+    /// The committed operations of the scheduled load, by purpose.
+    pub operation_counts: BTreeMap<String, u64>,
+    /// Its requests, by kind.
+    pub requests: BTreeMap<String, Traffic>,
+    /// Its connections: those of the payers, and those of the shops.
+    pub connections: [Traffic; 2],
     /// The number of failures and the first cause, by the step that failed.
     pub failures: BTreeMap<String, (u64, String)>,
 }
 
-/// The times of one payment's payer and payee. `None` is a step that failed or missed the deadline.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct SessionRecord {
-    /// The scheduled start of `pay`.
-    pub start_us: u64,
-    /// When the payer could start to prove.
-    pub context_us: Option<u64>,
-    pub certificate_us: Option<u64>,
-    /// When `pay` returned.
-    pub end_us: Option<u64>,
-    /// When the payee had verified the payment.
-    pub detection_us: Option<u64>,
+/// Who receives a scheduled payment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PayeeKind {
+    Shop,
+    Person,
+    /// A person in a payroll.
+    Employee,
 }
 
-/// One sync, from its scheduled start. It has no end if it failed or missed the deadline.
+/// A payment that a wallet was asked to make. A time is `None` if its step failed.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct WholePayment {
+    /// `None` for a payment of the three real wallets, which has no times either.
+    pub payee_kind: Option<PayeeKind>,
+    pub plaintext: EscrowPlaintext,
+    /// The scheduled start of `pay`.
+    pub start_us: u64,
+    /// Its actual start.
+    pub call_us: Option<u64>,
+    /// When the payer started its last proof.
+    pub context_us: Option<u64>,
+    /// When `pay` returned.
+    pub end_us: Option<u64>,
+    /// The operation that the payer reported.
+    pub sequence: Option<Sequence>,
+    /// Whether the payer reported a freeze instead.
+    pub is_frozen: bool,
+}
+
+impl WholePayment {
+    /// Returns the record of a payment that has not started.
+    pub fn new(payee_kind: Option<PayeeKind>, plaintext: EscrowPlaintext, start_us: u64) -> Self {
+        Self {
+            payee_kind,
+            plaintext,
+            start_us,
+            call_us: None,
+            context_us: None,
+            end_us: None,
+            sequence: None,
+            is_frozen: false,
+        }
+    }
+
+    /// Returns whether a scheduled payment has ended with an error other than a freeze.
+    pub fn has_failed(&self) -> bool {
+        self.payee_kind.is_some() && self.sequence.is_none() && !self.is_frozen
+    }
+}
+
+/// A payment that the wallet of `account` has reported as received.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Reception {
+    pub account: AccountId,
+    pub sequence: Sequence,
+    pub amount: Amount,
+    pub time_us: u64,
+}
+
+/// The funds of one wallet.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct WalletBalance {
+    pub account: AccountId,
+    /// What the base state has given it.
+    pub preloaded: Amount,
+    /// What it showed after the run.
+    pub shown: Amount,
+}
+
+/// One sync, from its scheduled start. It has no end if it failed.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct SyncRecord {
     pub start_us: u64,
     pub end_us: Option<u64>,
+    pub follows_absence: bool,
 }
 
-/// The totals of a set of connections.
+/// A number of connections or requests, with their bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Traffic {
-    pub connection_count: u64,
+    pub count: u64,
     pub sent_bytes: u64,
     pub received_bytes: u64,
+}
+
+impl AddAssign for Traffic {
+    fn add_assign(&mut self, other: Self) {
+        self.count += other.count;
+        self.sent_bytes += other.sent_bytes;
+        self.received_bytes += other.received_bytes;
+    }
+}
+
+impl SubAssign for Traffic {
+    fn sub_assign(&mut self, other: Self) {
+        self.count -= other.count;
+        self.sent_bytes -= other.sent_bytes;
+        self.received_bytes -= other.received_bytes;
+    }
 }
 
 /// One acknowledged payment.
@@ -168,6 +244,8 @@ pub enum PaymentKind {
     PreloadedNullifier,
     /// Its proof is for another statement.
     InvalidProof,
+    /// A wallet made it before or after the scheduled load, and may have been closed before its result.
+    Background,
 }
 
 /// How a payment's proof was made.

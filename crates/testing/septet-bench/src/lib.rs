@@ -22,4 +22,5 @@ pub mod retry;
 pub mod run;
 pub mod simulator;
 pub mod stages;
+pub mod wallets;
 pub mod workload;

@@ -31,6 +31,6 @@ pub use records::RecordChange;
 pub use request_search::SearchCursor;
 pub use septet_mailbox::MAX_SNAPSHOT_CONTENT_SIZE as MAX_SNAPSHOT_BYTES;
 pub use septet_oblivious::{Statistics, Traffic};
-pub use shared::SharedNetwork;
+pub use shared::{SharedNetwork, SubmissionObserver};
 
 type Result<T, E = NetworkError> = std::result::Result<T, E>;

@@ -7,13 +7,17 @@ use parking_lot::Mutex;
 use septet_api::transport::{Dialer, create_dialer};
 use septet_api::{ApiClient, ApiError, ErrorCode};
 use septet_ledger::view::CommittedOperation;
-use septet_ledger::{ChainLink, CommitteeChain, GatewayId, NetworkFile, ProvenOperation};
+use septet_ledger::{ChainLink, CommitCertificate, CommitteeChain, GatewayId, NetworkFile, ProvenOperation};
 use septet_mailbox_client::MailboxClient;
 use septet_oblivious::{
     Discovery, DiscoveryDocument, Health, ObliviousClient, RelayOptions, Statistics, fetch_directory, get_time_ms,
 };
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
+
+/// Receives an operation before its submission, and returns the receiver of the result.
+pub type SubmissionObserver = Box<dyn Fn(&ProvenOperation) -> ResultReceiver + Send + Sync>;
+type ResultReceiver = Box<dyn FnOnce(&Result<CommitCertificate>) + Send>;
 
 /// The ways to the banks and the hosts.
 #[derive(Clone)]
@@ -29,6 +33,7 @@ pub(crate) struct SharedState {
     pub dialer: Arc<dyn Dialer>,
     routes: Mutex<Routes>,
     pub ledger_data: LedgerData,
+    submission_observer: OnceLock<SubmissionObserver>,
 }
 
 /// The access to one ledger that depends on no account. Clones share everything.
@@ -80,7 +85,13 @@ impl SharedNetwork {
         let discovery = Discovery::from_network(&file);
         let discovery = discovery.map_err(|cause| NetworkError::InvalidInput(format!("the network file: {cause}")))?;
         let routes = Routes::new(file, &settings, &dialer, discovery)?.into();
-        let state = SharedState { settings, dialer, routes, ledger_data: LedgerData::default() };
+        let state = SharedState {
+            settings,
+            dialer,
+            routes,
+            ledger_data: LedgerData::default(),
+            submission_observer: OnceLock::new(),
+        };
         Ok(Self { state: state.into(), has_records: true })
     }
 
@@ -181,9 +192,18 @@ impl SharedNetwork {
         Ok(())
     }
 
+    /// Makes `observer` see every later submission. Only the first call has an effect.
+    pub fn set_submission_observer(&self, observer: SubmissionObserver) {
+        self.state.submission_observer.get_or_init(|| observer);
+    }
+
     /// Submits `operation` until it has a verified certificate, three banks refuse it alike, or the timeout passes.
     pub async fn settle_operation(&self, operation: &ProvenOperation) -> Result<CommittedOperation> {
-        let certificate = self.create_bank_session().submit_operation(operation).await?.map_err(classify_rejection)?;
+        let report_result = self.state.submission_observer.get().map(|observer| observer(operation));
+        let result = self.create_bank_session().submit_operation(operation).await;
+        let result = result.and_then(|answer| answer.map_err(classify_rejection));
+        report_result.into_iter().for_each(|report_result| report_result(&result));
+        let certificate = result?;
         self.state.ledger_data.record_checkpoint(&certificate.certified_checkpoint);
         Ok(CommittedOperation { operation: operation.get_operation().clone(), certificate })
     }

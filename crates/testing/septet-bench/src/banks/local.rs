@@ -151,7 +151,7 @@ impl LocalBanks {
             cluster.set_program(bank, behavior.get_role(), behavior.to_program(&bench_binary));
         }
         state.byzantine = workload.list_byzantine_banks();
-        state.needs_relay = workload.uses_relays;
+        state.needs_relay = workload.needs_relays();
         cluster.start_all()?;
         let quorum_changes = Mutex::new(vec![QuorumChange { time_us: 0, has_quorum: state.has_quorum() }]);
         let wrong_clocks = workload.impairments.iter().filter(|impairment| impairment.clock_offset_ms != 0);

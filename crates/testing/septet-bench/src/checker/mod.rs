@@ -4,6 +4,7 @@
 //! memory depends on the number of payments and not on their size or on the number of banks.
 
 mod anchors;
+mod delivery;
 mod liveness;
 mod money;
 mod orders;
@@ -17,6 +18,7 @@ pub use violation::{Promise, Rule, Violation};
 
 use crate::{history::History, workload::Workload};
 use anchors::AnchorChecker;
+use delivery::DeliveryChecker;
 use money::MoneyChecker;
 use orders::OrderChecker;
 use payments::PaymentChecker;
@@ -74,6 +76,7 @@ pub struct Checker<'a> {
     payments: PaymentChecker<'a>,
     orders: OrderChecker<'a>,
     money: MoneyChecker,
+    delivery: DeliveryChecker<'a>,
     anchors: AnchorChecker,
     violations: Violations,
 }
@@ -89,6 +92,7 @@ impl<'a> Checker<'a> {
             payments: PaymentChecker::new(histories, assumptions),
             orders: OrderChecker::new(histories, assumptions),
             money: MoneyChecker::new(histories),
+            delivery: DeliveryChecker::new(histories),
             anchors: AnchorChecker::default(),
             violations,
         }
@@ -116,6 +120,7 @@ impl<'a> Checker<'a> {
             };
             self.orders.check_row(row, plaintext, violations);
             self.money.check_row(row, plaintext, violations);
+            plaintext.inspect(|plaintext| self.delivery.check_operation(entry.sequence, plaintext, violations));
         }
     }
 
@@ -126,6 +131,7 @@ impl<'a> Checker<'a> {
         self.payments.finish(violations);
         self.orders.finish(violations);
         self.money.finish(violations);
+        self.delivery.finish(self.histories, self.assumptions, violations);
         self.anchors.finish(self.histories, self.assumptions, violations);
         for history in self.histories {
             liveness::check_liveness(history, self.assumptions, violations);

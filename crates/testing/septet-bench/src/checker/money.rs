@@ -1,4 +1,4 @@
-//! Withdrawals never exceed deposits, and each real wallet ends with the balance that the ledger implies.
+//! Withdrawals never exceed deposits, and each wallet ends with the balance that the ledger implies.
 
 use super::{
     LedgerRow,
@@ -21,10 +21,9 @@ pub struct MoneyChecker {
 
 impl MoneyChecker {
     pub fn new(histories: &[History]) -> Self {
-        let balances = histories
-            .iter()
-            .flat_map(|history| &history.final_balances)
-            .map(|(account, balance)| (*account, Balance { from_ledger: 0, from_wallet: (*balance).into() }));
+        let balances = histories.iter().flat_map(|history| &history.wallets.balances).map(|balance| {
+            (balance.account, Balance { from_ledger: balance.preloaded.into(), from_wallet: balance.shown.into() })
+        });
         Self { supply: 0, balances: balances.collect() }
     }
 

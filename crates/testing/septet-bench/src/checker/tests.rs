@@ -3,7 +3,10 @@
 use super::*;
 use crate::{
     banks::FaultLog,
-    history::{OrderRecord, PaymentKind, PaymentRecord, ProofSource, QuorumChange, Response, Submission},
+    history::{
+        OrderRecord, PayeeKind, PaymentKind, PaymentRecord, ProofSource, QuorumChange, Reception, Response, Submission,
+        WalletBalance, WalletHistory, WholePayment,
+    },
 };
 use jubjub::{AffinePoint, Fr};
 use septet_crypto::{
@@ -58,7 +61,9 @@ impl Scenario {
         let history = &mut scenario.history;
         history.orders[1].targets = vec![target];
         history.orders[1].revealed_rows = vec![(target, history.payments[0].plaintext)];
-        history.final_balances = vec![(get_account(1), 90)];
+        history.wallets.balances = vec![create_balance(1, 90)];
+        let payment = WholePayment::new(Some(PayeeKind::Shop), history.payments[0].plaintext, 0);
+        history.wallets.payments = vec![WholePayment { sequence: Some(target), ..payment }];
         history.quorum_changes = vec![QuorumChange { time_us: 0, has_quorum: Some(true) }];
         scenario
     }
@@ -178,6 +183,10 @@ impl Scenario {
         checker.check_pages(&second_pages);
         checker.finish()
     }
+}
+
+fn create_balance(account_number: u8, shown: u64) -> WalletBalance {
+    WalletBalance { account: get_account(account_number), preloaded: Amount::ZERO, shown: Amount(shown) }
 }
 
 fn create_body(index: u64) -> AccountBody {
@@ -426,9 +435,58 @@ fn detects_created_and_lost_money() {
     assert_payment_breaks(Rule::NegativeSupply, |body| {
         body.kind = AccountKind::Private { freeze_root: FreezeRoot(0.into()), withdrawal: Some(withdrawal) };
     });
-    assert_breaks(&[Rule::WrongBalance], |run| run.history.final_balances.push((get_account(2), 10)));
+    assert_breaks(&[Rule::WrongBalance], |run| run.history.wallets.balances[0].shown.0 += 1);
+    assert_breaks(&[Rule::WrongBalance], |run| run.history.wallets.balances[0].preloaded.0 += 1);
     assert_breaks(&[Rule::InvalidProofAccepted], |run| run.history.payments[1].kind = PaymentKind::InvalidProof);
     assert_breaks(&[Rule::UnsubmittedPayment], |run| _ = run.history.payments.pop());
+}
+
+/// Like [`assert_breaks`], in a run in which account 2 has reported its payments 6 and 9.
+#[track_caller]
+fn assert_delivery_breaks(expected: &[Rule], seed_violation: impl FnOnce(&mut WalletHistory)) {
+    assert_breaks(expected, |run| {
+        let (wallets, account) = (&mut run.history.wallets, get_account(2));
+        wallets.balances.push(create_balance(2, 20));
+        wallets.receptions =
+            [6, 9].map(|index| Reception { account, sequence: Sequence(index), amount: Amount(10), time_us: 0 }).into();
+        seed_violation(wallets);
+    });
+}
+
+#[test]
+fn detects_violations_of_p6() {
+    let misdelivery = &[Rule::UndeliveredPayment, Rule::FalseDelivery];
+    assert_delivery_breaks(&[], |_| {});
+    assert_delivery_breaks(&[Rule::UndeliveredPayment], |wallets| _ = wallets.receptions.pop());
+    assert_delivery_breaks(&[Rule::RepeatedDelivery], |wallets| wallets.receptions.push(wallets.receptions[0]));
+    assert_delivery_breaks(misdelivery, |wallets| wallets.receptions[0].amount.0 += 1);
+    assert_delivery_breaks(misdelivery, |wallets| wallets.receptions[0].account = get_account(1));
+    // Entry 7 is an order, and the ledger has no entry 99.
+    for index in [7, 99] {
+        assert_delivery_breaks(&[Rule::FalseDelivery], |wallets| {
+            wallets.receptions.push(Reception { sequence: Sequence(index), ..wallets.receptions[0] });
+        });
+    }
+    for (is_frozen, has_quorum, expected) in
+        [(false, Some(true), &[Rule::FailedPayment][..]), (true, Some(true), &[]), (false, None, &[])]
+    {
+        assert_breaks(expected, |run| {
+            (run.is_within_capacity, run.deadline_s, run.history.quorum_changes[0].has_quorum) =
+                (true, Some(5), has_quorum);
+            let payments = &mut run.history.wallets.payments;
+            payments.push(WholePayment { sequence: None, is_frozen, ..payments[0] });
+        });
+    }
+}
+
+#[test]
+fn detects_a_payment_that_differs_from_its_instruction() {
+    assert_delivery_breaks(&[Rule::WrongPayment], |wallets| wallets.payments.clear());
+    assert_delivery_breaks(&[Rule::WrongPayment], |wallets| wallets.payments[0].plaintext.amount.0 += 1);
+    assert_delivery_breaks(&[Rule::WrongPayment], |wallets| wallets.payments.push(wallets.payments[0]));
+    assert_delivery_breaks(&[Rule::WrongPayment], |wallets| wallets.payments[0].sequence = Some(Sequence(99)));
+    // A payment that its payer reported as pending may commit.
+    assert_delivery_breaks(&[], |wallets| wallets.payments[0].sequence = None);
 }
 
 #[test]

@@ -22,6 +22,8 @@ pub enum Promise {
     P4,
     /// No bank sees the parties or the amount, and there is no dealer.
     P5,
+    /// No relay or host can stop a payment or its delivery, or make a payee accept one that did not commit.
+    P6,
     /// Money is neither created nor lost.
     Conservation,
 }
@@ -58,6 +60,11 @@ pub enum Rule {
     RepeatedEphemeralKey,
     RepeatedTracingTag,
     TooFewDealers,
+    UndeliveredPayment,
+    RepeatedDelivery,
+    FalseDelivery,
+    FailedPayment,
+    WrongPayment,
     InvalidProofAccepted,
     RetiredCircuitAccepted,
     UnsubmittedPayment,
@@ -81,9 +88,13 @@ impl Rule {
             WrongRejection | StaleAnswer | UnsettledPayment | ProcessExit | WalletFailure | Stall | UnfinishedOrder
             | CommitWithoutQuorum => Promise::P4,
             PlaintextOnLedger | RepeatedEphemeralKey | RepeatedTracingTag | TooFewDealers => Promise::P5,
-            InvalidProofAccepted | RetiredCircuitAccepted | UnsubmittedPayment | NegativeSupply | WrongBalance => {
-                Promise::Conservation
-            }
+            UndeliveredPayment | RepeatedDelivery | FalseDelivery | FailedPayment => Promise::P6,
+            WrongPayment
+            | InvalidProofAccepted
+            | RetiredCircuitAccepted
+            | UnsubmittedPayment
+            | NegativeSupply
+            | WrongBalance => Promise::Conservation,
         }
     }
 }

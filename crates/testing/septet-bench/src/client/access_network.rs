@@ -43,21 +43,24 @@ struct Counters {
 pub struct AccessNetwork {
     dialer: Arc<dyn Dialer>,
     round_trip: Duration,
+    proxies: Vec<(Uri, Duration)>,
     counters: Arc<Counters>,
     failure: HarnessFailure,
 }
 
 impl AccessNetwork {
     /// A connection that fails through no fault of a bank is recorded in `failure`.
-    pub fn new(round_trip: Duration, failure: HarnessFailure) -> Arc<Self> {
+    ///
+    /// Each of `proxies` is a destination with the round trip that it adds by itself, and that this network deducts.
+    pub fn new(round_trip: Duration, proxies: Vec<(Uri, Duration)>, failure: HarnessFailure) -> Arc<Self> {
         let dialer = create_dialer(None).expect("there is no proxy address to validate");
-        Arc::new(Self { dialer, round_trip, counters: Arc::default(), failure })
+        Arc::new(Self { dialer, round_trip, proxies, counters: Arc::default(), failure })
     }
 
     /// Returns the traffic of all streams so far, TLS included.
     pub fn get_traffic(&self) -> Traffic {
         Traffic {
-            connection_count: self.counters.connection_count.load(Ordering::Relaxed),
+            count: self.counters.connection_count.load(Ordering::Relaxed),
             sent_bytes: self.counters.sent_bytes.load(Ordering::Relaxed),
             received_bytes: self.counters.received_bytes.load(Ordering::Relaxed),
         }
@@ -67,9 +70,11 @@ impl AccessNetwork {
 impl Dialer for AccessNetwork {
     fn open_stream(&self, destination: Uri, circuit: CircuitId) -> BoxFuture<'_, io::Result<Box<dyn ByteStream>>> {
         let open_stream = async move {
+            let proxy = self.proxies.iter().find(|(url, _)| url.authority() == destination.authority());
+            let round_trip = proxy.map_or(self.round_trip, |(_, added)| self.round_trip.saturating_sub(*added));
             // The TCP handshake takes one round trip.
-            if !self.round_trip.is_zero() {
-                sleep(self.round_trip).await;
+            if !round_trip.is_zero() {
+                sleep(round_trip).await;
             }
             let stream = self.dialer.open_stream(destination.clone(), circuit).await.inspect_err(|error| {
                 if !is_caused_by_bank(error) {
@@ -77,8 +82,8 @@ impl Dialer for AccessNetwork {
                 }
             })?;
             self.counters.connection_count.fetch_add(1, Ordering::Relaxed);
-            let delay_line = (!self.round_trip.is_zero()).then(|| DelayLine {
-                delay: self.round_trip,
+            let delay_line = (!round_trip.is_zero()).then(|| DelayLine {
+                delay: round_trip,
                 reads: VecDeque::new(),
                 has_ended: false,
                 timer: Box::pin(sleep(Duration::ZERO)),
@@ -198,7 +203,7 @@ mod tests {
             tokio::io::copy(&mut reader, &mut writer).await
         });
         let round_trip = Duration::from_millis(40);
-        let network = AccessNetwork::new(round_trip, HarnessFailure::default());
+        let network = AccessNetwork::new(round_trip, Vec::new(), HarnessFailure::default());
         let start = Instant::now();
         let mut stream = network.open_stream(destination, CircuitId::generate()).await.unwrap();
         stream.write_u8(7).await.unwrap();
@@ -211,7 +216,7 @@ mod tests {
         let write = async { writer.write_all(&sent).await.and(writer.shutdown().await) };
         tokio::try_join!(write, reader.read_to_end(&mut received)).unwrap();
         assert!(received == sent);
-        let expected = Traffic { connection_count: 1, sent_bytes: 4_000_001, received_bytes: 4_000_001 };
+        let expected = Traffic { count: 1, sent_bytes: 4_000_001, received_bytes: 4_000_001 };
         assert_eq!(network.get_traffic(), expected);
     }
 }

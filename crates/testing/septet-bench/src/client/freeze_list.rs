@@ -110,6 +110,10 @@ impl FreezeHistory {
         }
     }
 
+    pub fn has_been_frozen(&self, account: &AccountId) -> bool {
+        self.frozen_ranges.get(account).is_some_and(|ranges| !ranges.is_empty())
+    }
+
     pub fn get_newest_root(&self) -> FreezeRoot {
         self.roots[self.roots.len() - 1].1
     }

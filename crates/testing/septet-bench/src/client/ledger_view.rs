@@ -10,11 +10,11 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::RwLock;
 use septet_api::HealthyBanks;
 use septet_crypto::{AccountId, BANK_COUNT, BankId, Digest, FreezeRoot, MAX_FAULTY_BANKS};
-use septet_first_circuit::settlement::rank_banks;
 use septet_ledger::{
     Anchor, Checkpoint, CircuitKind,
     view::{GetFreezeExcerpt, GetFreezeUpdate, ProvingParameters},
 };
+use septet_wallet_network::settlement::rank_banks;
 use std::{sync::Arc, time::Duration};
 use tokio::{
     sync::{Notify, watch},
@@ -60,8 +60,6 @@ impl<T: PartialEq> Timeline<T> {
 /// Follows the certified ledger on behalf of all simulated wallets.
 pub struct LedgerView {
     client: Arc<LedgerClient>,
-    /// The kind of circuit that wallets use if the ledger has one.
-    preferred_kind: CircuitKind,
     anchors: Timeline<(Anchor, ProvingCircuit)>,
     freezes: RwLock<FreezeHistory>,
     changes: Notify,
@@ -71,10 +69,9 @@ pub struct LedgerView {
 
 impl LedgerView {
     /// Waits until a wallet can prove under the newest checkpoint that `client` has verified. The task keeps the view current.
-    pub async fn start(client: Arc<LedgerClient>, preferred_kind: CircuitKind) -> (Arc<Self>, AbortOnDropHandle<()>) {
+    pub async fn start(client: Arc<LedgerClient>) -> (Arc<Self>, AbortOnDropHandle<()>) {
         let view = Arc::new(Self {
             client,
-            preferred_kind,
             anchors: Timeline(RwLock::default()),
             freezes: RwLock::default(),
             changes: Notify::new(),
@@ -104,6 +101,11 @@ impl LedgerView {
     pub fn get_newest_state(&self, account: &AccountId) -> (ProvingCircuit, ProvingState) {
         let (circuit, states) = self.get_proving_states([account], u64::MAX);
         (circuit, states[0])
+    }
+
+    /// Returns whether any known root has covered `account`.
+    pub fn has_been_frozen(&self, account: &AccountId) -> bool {
+        self.freezes.read().has_been_frozen(account)
     }
 
     /// Returns the newest known freeze root.
@@ -184,7 +186,7 @@ impl LedgerView {
         };
         // The simulator lacks the trapdoor of a ceremony, so wallets stay with a version until it is retired.
         let circuits = &parameters.public.circuits;
-        let circuit = circuits.iter().find(|circuit| circuit.get_kind() == self.preferred_kind).or(circuits.first());
+        let circuit = circuits.iter().find(|circuit| circuit.get_kind() == CircuitKind::Account).or(circuits.first());
         let circuit = circuit.context("the ledger has no circuit")?;
         let find_month = || parameters.find_month_key(checkpoint.anchor.time_ms).context("the anchor has no month");
         let month = (circuit.get_kind() == CircuitKind::Account).then(find_month).transpose()?;

@@ -28,7 +28,7 @@ use septet_api::{
 use septet_crypto::{BankId, Digest, Nullifier};
 use septet_ledger::{
     CertificateError, CertifiedCheckpoint, Checkpoint, CommitCertificate, CommitteeChain, CommitteeEpoch, Genesis,
-    NetworkFile, Payment, ProvenOperation, Sequence,
+    NetworkFile, ProvenOperation, Sequence,
     view::{GetStatus, LedgerStatus, ProvingParameters},
 };
 use septet_oblivious::Destination;
@@ -59,13 +59,6 @@ impl From<&ProvenOperation> for EncodedPayment {
     }
 }
 
-impl EncodedPayment {
-    /// Decodes a payment of the first circuit.
-    pub fn to_payment(&self) -> Payment {
-        Payment::from_bytes(&self.bytes).expect("the bytes are those of a payment")
-    }
-}
-
 /// The connections and the verified checkpoints that all simulated wallets of one generator share.
 pub struct LedgerClient {
     pub genesis: Genesis,
@@ -73,8 +66,6 @@ pub struct LedgerClient {
     pub clock: Clock,
     /// Set when this machine cannot open a connection.
     pub(crate) failure: HarnessFailure,
-    /// The time between a wallet and any bank and back.
-    pub(crate) round_trip: Duration,
     /// By bank, shard and worker.
     connections: Vec<Vec<Vec<Connection>>>,
     /// Present if submissions go through relays.
@@ -88,9 +79,8 @@ pub struct LedgerClient {
 impl LedgerClient {
     /// Starts to connect to every worker, and starts the client's clock.
     pub fn new(network: &NetworkFile, workload: &Workload) -> Result<Self> {
-        let round_trip = workload.get_wallet_round_trip();
         let failure = HarnessFailure::default();
-        let dialer = AccessNetwork::new(round_trip, failure.clone());
+        let dialer = AccessNetwork::new(workload.get_wallet_round_trip(), Vec::new(), failure.clone());
         let create_connections = |(urls, certificate): (&Vec<String>, &Option<String>)| {
             let root_certificates = certificate.clone().map(String::into_bytes);
             let options = ClientOptions { allow_direct_connection: true, root_certificates, ..Default::default() };
@@ -106,7 +96,6 @@ impl LedgerClient {
             clock: Clock::start(),
             connections: workers.map(create_connections).collect::<Result<_>>()?,
             relays: workload.uses_relays.then(|| RelayClients::new(network, dialer.clone())).transpose()?,
-            round_trip,
             failure,
             verified_checkpoints: RwLock::default(),
             newest_checkpoint: watch::Sender::default(),
@@ -175,6 +164,11 @@ impl LedgerClient {
     /// Returns the committees that have been verified.
     pub fn get_committees(&self) -> CommitteeChain {
         self.committees.borrow().clone()
+    }
+
+    /// Returns whether the committee of `epoch` has been verified.
+    pub fn knows_epoch(&self, epoch: CommitteeEpoch) -> bool {
+        self.committees.borrow().get_committee(epoch).is_some()
     }
 
     /// Waits until a bank has sent a checkpoint of `epoch` or of a later one.

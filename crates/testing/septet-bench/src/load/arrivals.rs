@@ -37,6 +37,8 @@ pub struct Assignment {
     pub proof_source: ProofSource,
     /// How long a simulated wallet takes to prove.
     pub proving_time: Duration,
+    /// The round trip that an emulated link adds to the hosts' addresses in the service directory.
+    pub host_round_trip: Duration,
     /// Status queries per second, over all generators.
     pub status_query_rate: u32,
     /// This generator sends every `generator_count`-th payment, starting at `generator_index`.
@@ -60,7 +62,7 @@ pub(super) struct Arrival {
 }
 
 /// A bounded queue of arrivals that background threads fill.
-pub struct ArrivalQueue {
+pub(super) struct ArrivalQueue {
     pub(super) arrival_count: usize,
     chunks: mpsc::Receiver<Vec<Arrival>>,
     current_chunk: std::vec::IntoIter<Arrival>,
@@ -115,7 +117,8 @@ impl ArrivalQueue {
     }
 }
 
-fn list_assigned_payments(assignment: &Assignment) -> impl Iterator<Item = (u64, ScheduledPayment)> {
+/// Lists the scheduled payments of one generator, each with its index among those of all generators.
+pub fn list_assigned_payments(assignment: &Assignment) -> impl Iterator<Item = (u64, ScheduledPayment)> {
     let payments = (0..).zip(assignment.workload.schedule_payments());
     payments.skip(assignment.generator_index).step_by(assignment.generator_count)
 }

@@ -3,28 +3,25 @@
 mod arrivals;
 mod payer;
 mod real_proofs;
-mod real_wallets;
-mod sessions;
 mod status_flood;
-mod wallet_reads;
 
-pub use arrivals::{ArrivalQueue, Assignment};
+pub use arrivals::Assignment;
+pub(crate) use arrivals::list_assigned_payments;
 pub use real_proofs::check_real_proof_workload;
-pub use real_wallets::RealWallets;
 
 use crate::{
     base_state,
-    client::{LedgerClient, LedgerView, SHARD_COUNT},
+    client::{AccessNetwork, LedgerClient, LedgerView, SHARD_COUNT},
     history::{History, PaymentRecord},
     progress::start_progress,
     simulator::{AccountPayment, Draft, PaymentDrafter},
+    wallets::{Population, WalletRecorder},
 };
 use anyhow::{Context, Result};
-use futures::future::OptionFuture;
+use arrivals::ArrivalQueue;
 use parking_lot::Mutex;
 use septet_crypto::{Amount, EscrowPlaintext};
-use septet_ledger::{CircuitKind, NetworkFile};
-use sessions::Sessions;
+use septet_ledger::{DirectoryProof, NetworkFile};
 use std::{
     collections::BTreeMap,
     sync::{Arc, atomic::AtomicUsize},
@@ -49,16 +46,40 @@ struct Timeouts {
     deadline: Duration,
 }
 
+/// The scheduled payments of one generator, ready to start.
+pub struct Load {
+    /// The prepared operations, unless the workload has a `[wallets]` table or they have been sent.
+    arrivals: Mutex<Option<ArrivalQueue>>,
+    population: Option<Arc<Population>>,
+}
+
+impl Load {
+    /// Prepares the operations, or opens the wallets that will make them.
+    pub async fn prepare(generator: &Arc<Generator>, recorder: &Arc<WalletRecorder>) -> Result<Self> {
+        Ok(match generator.assignment.workload.wallets.clone() {
+            Some(activity) => {
+                Self { arrivals: None.into(), population: Some(Population::start(recorder, activity).await?) }
+            }
+            None => Self { arrivals: Some(ArrivalQueue::fill(generator.clone()).await?).into(), population: None },
+        })
+    }
+
+    /// Records what the wallets of a `[wallets]` table have received and hold, and closes them.
+    pub async fn record_final_states(&self) -> Result<()> {
+        let Some(population) = &self.population else { return Ok(()) };
+        population.record_final_states().await
+    }
+}
+
 /// The simulated wallets of one machine.
 pub struct Generator {
     pub assignment: Assignment,
+    pub network: Arc<NetworkFile>,
     pub client: Arc<LedgerClient>,
     pub view: Arc<LedgerView>,
     pub drafter: PaymentDrafter,
     /// The payments that have finished.
     pub records: Mutex<Vec<PaymentRecord>>,
-    /// `None` unless the workload has a `[wallets]` table.
-    sessions: Option<Sessions>,
     payers: TaskTracker,
     started_batch_count: AtomicUsize,
     /// Bounds the queued proof completions, behind which the connections' tasks would otherwise wait.
@@ -73,15 +94,13 @@ impl Generator {
         let status = client.wait_for_escrow_key(KEY_GENERATION_TIMEOUT).await?;
         let (checkpoint, escrow_key) = (status.certified_checkpoint.checkpoint, status.parameters.escrow_key);
         assignment.first_sequence.get_or_insert(checkpoint.entry_count);
-        let kind = if assignment.workload.wallets.is_some() { CircuitKind::Payment } else { CircuitKind::Account };
         let (view, view_task) =
-            timeout(KEY_GENERATION_TIMEOUT, LedgerView::start(client.clone(), kind)).await.with_context(|| {
+            timeout(KEY_GENERATION_TIMEOUT, LedgerView::start(client.clone())).await.with_context(|| {
                 format!("no bank served a monthly key and the freeze list within {KEY_GENERATION_TIMEOUT:?}")
             })?;
         let create_drafter = move || PaymentDrafter::new(checkpoint.ledger_id, escrow_key.expect("it was awaited"));
-        let sessions = assignment.workload.wallets.clone().map(|activity| Sessions::new(network, &client, activity));
         Ok(Arc::new(Self {
-            sessions: OptionFuture::from(sessions).await.transpose()?,
+            network: Arc::new(network.clone()),
             assignment,
             client,
             drafter: spawn_blocking(create_drafter).await?,
@@ -92,6 +111,20 @@ impl Generator {
             _view_task: view_task,
             view,
         }))
+    }
+
+    /// Returns a new network between wallets of the shipped library and the servers.
+    pub(crate) fn create_dialer(&self) -> Arc<AccessNetwork> {
+        let hosts = match &self.network.directory {
+            Some(DirectoryProof::Genesis(directory)) => directory.hosts.iter(),
+            _ => [].iter(),
+        };
+        let proxies = hosts.filter_map(|host| Some((host.url.parse().ok()?, self.assignment.host_round_trip)));
+        AccessNetwork::new(
+            self.assignment.workload.get_wallet_round_trip(),
+            proxies.collect(),
+            self.client.failure.clone(),
+        )
     }
 
     /// Commits the workload's preloaded payments as fast as the banks take them.
@@ -114,13 +147,16 @@ impl Generator {
         Ok(())
     }
 
-    /// Sends each payment of `queue` at its time after `start_us`, the syncs and the status queries, and waits until all have
+    /// Sends each payment and sync of `load` at its time after `start_us`, and the status queries, and waits until all have
     /// finished. Returns the number of status queries by outcome.
-    pub async fn send_load(self: &Arc<Self>, queue: ArrivalQueue, start_us: u64) -> Result<BTreeMap<String, u64>> {
+    pub async fn send_load(self: &Arc<Self>, load: &Load, start_us: u64) -> Result<BTreeMap<String, u64>> {
         let queries = AbortOnDropHandle::new(tokio::spawn(self.clone().flood_status_queries(start_us)));
-        let syncs = AbortOnDropHandle::new(tokio::spawn(self.clone().send_syncs(start_us)));
-        AbortOnDropHandle::new(tokio::spawn(self.clone().send_payments(queue, start_us))).await??;
-        syncs.await?;
+        if let Some(population) = load.population.clone() {
+            AbortOnDropHandle::new(tokio::spawn(async move { population.send_load(start_us).await })).await?;
+        } else {
+            let queue = load.arrivals.lock().take().context("the workload has already been executed")?;
+            AbortOnDropHandle::new(tokio::spawn(self.clone().send_payments(queue, start_us))).await??;
+        }
         Ok(queries.await?)
     }
 
@@ -138,10 +174,7 @@ impl Generator {
             if !is_due {
                 sleep_until(self.client.clock.to_instant(arrival.schedule.arrival_us)).await;
             }
-            match self.sessions {
-                Some(_) => drop(self.payers.spawn(self.clone().run_payment_sessions(arrival, timeouts))),
-                None => batch.push(arrival),
-            }
+            batch.push(arrival);
         }
         self.start_payers(batch, timeouts).await;
         self.wait_for_payers().await;
@@ -171,12 +204,13 @@ impl Generator {
     }
 
     /// Moves the recorded payments and checkpoints into `history`, and ends it now.
-    pub fn complete_history(&self, history: History) -> History {
+    pub fn complete_history(&self, history: History, recorder: &WalletRecorder) -> History {
+        let wallets = recorder.take_history();
         let payments = std::mem::take(&mut *self.records.lock());
         History {
             end_us: self.client.clock.read_us(),
             payments,
-            sessions: self.sessions.as_ref().map(Sessions::take_history).unwrap_or_default(),
+            wallets,
             checkpoints: self.client.list_checkpoints(),
             ..history
         }

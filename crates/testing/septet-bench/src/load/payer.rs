@@ -7,14 +7,14 @@ use super::{
 use crate::{
     client::{EncodedPayment, LedgerClient, SHARD_COUNT, get_shard_runtime},
     history::{PaymentKind, PaymentRecord, ProofSource, Response, Submission, get_id_nullifier},
-    simulator::{Draft, Roots},
+    simulator::Draft,
 };
 use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use septet_api::{ClientError, ErrorCode};
 use septet_crypto::{BANK_COUNT, BankId, EscrowPlaintext};
-use septet_first_circuit::{Banks, settlement::settle_payment};
-use septet_ledger::{Anchor, CommitCertificate, ProofContext, ProvenOperation, Sequence};
+use septet_ledger::{ProofContext, ProvenOperation, Sequence};
+use septet_wallet_network::settlement::settle_payment;
 use std::{
     sync::{Arc, atomic::Ordering},
     time::Duration,
@@ -32,7 +32,7 @@ impl Generator {
         let shard_index = self.started_batch_count.fetch_add(1, Ordering::Relaxed) % SHARD_COUNT;
         let start_batch = async move {
             let _permit = permit;
-            for payers in generator.create_payers(arrivals, None) {
+            for payers in generator.create_payers(arrivals) {
                 generator.payers.spawn(generator.clone().run_payers(payers, timeouts));
             }
         };
@@ -44,34 +44,12 @@ impl Generator {
         self.records.lock().extend(records);
     }
 
-    /// Proves `arrival` against `anchor`, and submits it in the session `banks`. Its companions use shared connections.
-    pub(super) async fn settle_in_session(
-        &self,
-        arrival: Arrival,
-        anchor: Anchor,
-        banks: &Banks,
-        timeouts: Timeouts,
-    ) -> (Vec<PaymentRecord>, Option<CommitCertificate>) {
-        let mut payers = self.create_payers(vec![arrival], Some(anchor)).remove(0);
-        let session = Arc::new(PayerSession { banks: banks.clone(), certificate: Mutex::default() });
-        payers[0].session = Some(session.clone());
-        let records = join_all(payers.into_iter().map(|payer| payer.settle_payment(self, timeouts))).await;
-        (records, session.certificate.lock().take())
-    }
-
-    /// Records `arrival` as a payment without a certificate, because its wallet could not start to prove.
-    pub(super) fn record_unsubmitted_payment(&self, arrival: Arrival) {
-        let record = self.create_payers(vec![arrival], None).remove(0).remove(0).record;
-        self.records.lock().push(record);
-    }
-
     /// Returns when a wallet that submits now read the ledger's state and started to prove.
     fn get_proving_start_us(&self) -> u64 {
         self.client.clock.read_us().saturating_sub(self.assignment.proving_time.as_micros() as u64)
     }
 
-    /// Without an `anchor` of their own, the payments have the one that the shared view had.
-    fn create_payers(&self, arrivals: Vec<Arrival>, anchor: Option<Anchor>) -> Vec<Vec<Payer>> {
+    fn create_payers(&self, arrivals: Vec<Arrival>) -> Vec<Vec<Payer>> {
         let proving_start_us = self.get_proving_start_us();
         let drafts = arrivals.iter().flat_map(|arrival| {
             let draft = if let Content::Simulated(draft) = &arrival.content { Some(draft) } else { None };
@@ -79,7 +57,7 @@ impl Generator {
         });
         let senders = drafts.clone().map(|draft| &draft.plaintext.sender);
         let (circuit, states) = self.view.get_proving_states(senders, proving_start_us);
-        let roots = states.iter().map(|state| Roots { anchor: anchor.unwrap_or(state.roots.anchor), ..state.roots });
+        let roots = states.iter().map(|state| state.roots);
         let payments = self.drafter.complete_operations(&circuit, drafts.zip(roots));
 
         let mut completed = payments.into_iter().zip(states);
@@ -138,12 +116,6 @@ impl Generator {
     }
 }
 
-/// The connections of one wallet, and the certificate that it has received through them.
-struct PayerSession {
-    banks: Banks,
-    certificate: Mutex<Option<CommitCertificate>>,
-}
-
 struct Payer {
     record: PaymentRecord,
     payment: EncodedPayment,
@@ -155,8 +127,6 @@ struct Payer {
     draft: Option<Draft>,
     /// The wallet's random order of the banks, which starts with the workload's entry bank.
     banks: [BankId; BANK_COUNT],
-    /// The wallet's own connections and choice of banks, which replace the shared connections and `banks`.
-    session: Option<Arc<PayerSession>>,
     has_duplicate: bool,
     /// Whether the wallet knows that the payment cannot commit, so that one rejection is enough.
     expects_rejection: bool,
@@ -171,7 +141,6 @@ impl SubmissionLog {
     async fn submit_payment(
         &self,
         client: &LedgerClient,
-        session: Option<&PayerSession>,
         bank: BankId,
         payment: &EncodedPayment,
         hold: Duration,
@@ -181,18 +150,7 @@ impl SubmissionLog {
             submissions.push(Submission::new(Some(bank), payment.body_hash, client.clock.read_us()));
             submissions.len() - 1
         };
-        let result = match session {
-            // The box keeps the payers of a workload without sessions small.
-            Some(PayerSession { banks, certificate: verified }) => {
-                let verify = |certificate: CommitCertificate| {
-                    let sequence = client.verify_certificate(bank, &certificate, &payment.body_hash)?;
-                    *verified.lock() = Some(certificate);
-                    Ok(sequence)
-                };
-                Box::pin(async { banks.submit_to_bank(bank, &payment.to_payment(), hold, verify).await }).await
-            }
-            None => client.request_certificate(bank, payment.clone(), hold).await,
-        };
+        let result = client.request_certificate(bank, payment.clone(), hold).await;
         let submission = &mut self.0.lock()[index];
         submission.response = Response::from(&result);
         submission.received_us = client.clock.read_us();
@@ -220,7 +178,6 @@ impl Payer {
             context: body.get_context(),
             draft,
             banks: std::array::from_fn(|index| BankId::ALL[(bank.to_index() + index * bank_stride) % BANK_COUNT]),
-            session: None,
             has_duplicate: false,
             expects_rejection: !matches!(kind, PaymentKind::Valid | PaymentKind::Conflicting),
         }
@@ -239,11 +196,8 @@ impl Payer {
         let duplicate = self.has_duplicate.then(|| (self.banks[BANK_COUNT - 1], self.payment.clone()));
         let submit_duplicate = async {
             if let Some((bank, payment)) = duplicate {
-                let _ = timeout(
-                    timeouts.retry,
-                    log.submit_payment(&generator.client, None, bank, &payment, Duration::ZERO),
-                )
-                .await;
+                let _ = timeout(timeouts.retry, log.submit_payment(&generator.client, bank, &payment, Duration::ZERO))
+                    .await;
             }
         };
         let _ = tokio::join!(biased; timeout_at(deadline, self.submit_until_final(generator, &log, timeouts)), submit_duplicate);
@@ -253,14 +207,9 @@ impl Payer {
     /// Submits by the shipped wallet's policy until the payment has a certificate or can have none.
     async fn submit_until_final(&mut self, generator: &Generator, log: &SubmissionLog, timeouts: Timeouts) {
         loop {
-            match &self.session {
-                Some(session) => {
-                    self.banks.copy_from_slice(&session.banks.rank_entry_banks(&self.payment.to_payment()))
-                }
-                None => generator.view.rank_banks(&mut self.banks, generator.get_proving_start_us()),
-            }
+            generator.view.rank_banks(&mut self.banks, generator.get_proving_start_us());
             let submit = |bank, hold| {
-                let request = log.submit_payment(&generator.client, self.session.as_deref(), bank, &self.payment, hold);
+                let request = log.submit_payment(&generator.client, bank, &self.payment, hold);
                 request.map(|result| match result {
                     Err(ClientError::Api(error)) if self.expects_rejection && !error.code.is_transient() => Ok(()),
                     result => result.map(drop),

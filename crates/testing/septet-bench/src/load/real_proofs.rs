@@ -23,6 +23,7 @@ use tokio::task::spawn_blocking;
 
 /// Checks that every payment of `workload` can be proved before the run.
 pub fn check_real_proof_workload(workload: &Workload) -> Result<()> {
+    ensure!(workload.wallets.is_none(), "the workload has a [wallets] table, whose proofs are always simulated");
     let has_freeze = workload.events.iter().any(|event| matches!(event.action, Action::Freeze { .. }));
     ensure!(!has_freeze, "the workload has a freeze, which would invalidate the precomputed real proofs");
     let payment_count = workload.schedule_payments().count() as u64;

@@ -7,7 +7,6 @@ pub use officers::Officers;
 use crate::{
     base_state,
     history::OrderRecord,
-    load::RealWallets,
     random::derive_rng,
     run::Run,
     workload::{Action, Event},
@@ -92,13 +91,21 @@ impl Run {
 
     fn create_freeze_requests(&self, event_index: usize, ranks: Range<u32>, order_count: u32) -> Vec<OrderRequest> {
         let ranking = self.get_workload().get_payer_ranking();
+        let seeded_count = self
+            .get_workload()
+            .wallets
+            .as_ref()
+            .map_or(0, |wallets| wallets.compute_size(self.get_workload(), 1).persons.end);
+        let get_account = |rank: u32| match rank as usize - 1 {
+            index if index < seeded_count => base_state::derive_wallet_account(index),
+            _ => base_state::get_account(ranking.get_wallet_index(rank)),
+        };
         let get_first_rank =
             |order_index| ranks.start + (order_index * ranks.len() as u64 / u64::from(order_count)) as u32;
         let create_request = |order_index: u64| {
             let ranks = get_first_rank(order_index)..get_first_rank(order_index + 1);
-            let accounts = ranks.map(|rank| base_state::get_account(ranking.get_wallet_index(rank)));
-            let real_account =
-                (order_index == 0).then_some(self.real_wallets.accounts[RealWallets::FREEZE_TARGET_INDEX]);
+            let accounts = ranks.map(get_account);
+            let real_account = (order_index == 0).then_some(self.real_wallets.get_freeze_target());
             self.create_request(OrderKind::Freeze, event_index, accounts.chain(real_account))
         };
         (0..order_count.into()).map(create_request).collect()
@@ -136,7 +143,9 @@ impl Run {
                 references.len()
             );
             let index = indexes.swap_remove(rng.random_range(0..indexes.len()));
-            let reference = self.generator.records.lock()[index as usize].get_reference();
+            let record = &self.generator.records.lock()[index as usize];
+            // An operation that pays nothing may be a sweep, which has no escrow.
+            let reference = record.get_reference().filter(|_| record.plaintext.amount.0 > 0);
             references.extend(reference.map(|reference| (reference.sequence, reference)));
         }
         Ok(references.into_values().collect())

@@ -1,13 +1,13 @@
 //! The result of a run. `docs/benchmark.md` defines each key.
 
-mod sessions;
 mod statistics;
 mod summary;
 #[cfg(test)]
 mod tests;
+mod wallets;
 
-pub use sessions::SessionReport;
 pub use statistics::{PaymentStatistics, Percentiles};
+pub use wallets::WalletReport;
 
 use crate::{
     checker::Violation,
@@ -39,7 +39,7 @@ pub struct Report {
     /// The latency of the simulated wallets, by the bank of their first submission.
     pub entry_banks: BTreeMap<BankId, Percentiles>,
     /// `None` unless the workload has a `[wallets]` table.
-    pub wallets: Option<SessionReport>,
+    pub wallets: Option<WalletReport>,
     pub orders: Vec<OrderReport>,
     /// Payments that must not commit and did not, by cause.
     pub expected_rejections: BTreeMap<&'static str, u64>,
@@ -107,8 +107,10 @@ impl Report {
         let outcomes = Outcomes::new(histories, workload);
         let duration_us = workload.get_duration().as_micros() as u64;
         let total = outcomes.summarize(0..duration_us);
+        let wallets = workload.wallets.is_some().then(|| WalletReport::new(histories, workload.get_duration()));
+        let payment_count = wallets.as_ref().map_or(total.acknowledged_count, |wallets| wallets.paid_count);
         for usage in measurements.resources.values_mut() {
-            usage.cpu_us_per_payment = usage.cpu_ms as f64 * 1e3 / total.acknowledged_count as f64;
+            usage.cpu_us_per_payment = usage.cpu_ms as f64 * 1e3 / payment_count as f64;
         }
         let phases = workload.phases.iter().scan(0, |end_us, phase| {
             let start_us = *end_us;
@@ -133,7 +135,7 @@ impl Report {
             max_commit_gap_ms: outcomes.find_max_commit_gap_us(workload.get_deadline()) as f64 / 1e3,
             phases: phases.collect(),
             entry_banks: outcomes.summarize_entry_banks(),
-            wallets: workload.wallets.is_some().then(|| SessionReport::new(histories)),
+            wallets,
             orders: histories.iter().flat_map(|history| &history.orders).map(OrderReport::from).collect(),
             expected_rejections: count_expected_rejections(histories),
             responses: count_responses(payments),
@@ -159,7 +161,7 @@ fn count_expected_rejections(histories: &[History]) -> BTreeMap<&'static str, u6
     let mut counts = BTreeMap::new();
     for payment in histories.iter().flat_map(|history| &history.payments) {
         let cause = match payment.kind {
-            PaymentKind::Valid => continue,
+            PaymentKind::Valid | PaymentKind::Background => continue,
             PaymentKind::Conflicting | PaymentKind::PreloadedNullifier => "double_spend",
             PaymentKind::Frozen => "frozen",
             PaymentKind::InvalidProof => "invalid_proof",

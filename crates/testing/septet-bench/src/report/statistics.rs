@@ -48,7 +48,7 @@ struct Outcome {
     arrival_us: u64,
     latency_us: Option<u64>,
     source: ProofSource,
-    /// The bank of the first submission. `None` for a real wallet.
+    /// The bank of the first submission. `None` if the wallet library chose it.
     entry_bank: Option<BankId>,
 }
 
@@ -136,7 +136,10 @@ impl Outcomes {
     /// Returns the longest interval without a new certificate between the first arrival and the end of the last payment,
     /// which is its certificate or `deadline`. It omits the real wallets, whose last `pay` returns after the load has ended.
     pub fn find_max_commit_gap_us(&self, deadline: Duration) -> u64 {
-        let payments = self.payments.iter().filter(|outcome| outcome.entry_bank.is_some());
+        let payments = self
+            .payments
+            .iter()
+            .filter(|outcome| outcome.entry_bank.is_some() || outcome.source == ProofSource::Simulated);
         let get_end_us =
             |outcome: &Outcome| outcome.arrival_us + outcome.latency_us.unwrap_or(deadline.as_micros() as u64);
         let bounds_us = [payments.clone().next().map(|first| first.arrival_us), payments.clone().map(get_end_us).max()];

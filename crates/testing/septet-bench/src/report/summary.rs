@@ -1,6 +1,6 @@
 //! The report as text for a terminal.
 
-use super::{OrderReport, PaymentStatistics, Percentiles, Report, SessionReport};
+use super::{OrderReport, PaymentStatistics, Percentiles, Report, WalletReport};
 use indicatif::HumanBytes;
 use std::fmt;
 
@@ -13,7 +13,7 @@ impl fmt::Display for Report {
         let entry_banks = self.entry_banks.iter().filter(|(_, latency)| latency.count > 0);
         let entry_banks = entry_banks.map(|(bank, latency)| format!("{bank}: {}", format_time(latency.p99_ms)));
         writeln!(formatter, "Entry bank p99 {}", Vec::from_iter(entry_banks).join(", "))?;
-        self.wallets.iter().try_for_each(|wallets| write_sessions(formatter, wallets))?;
+        self.wallets.iter().try_for_each(|wallets| write_wallets(formatter, wallets))?;
         writeln!(formatter, "Proofs     {} simulated, {} real", self.simulated_proof_count, self.real_proof_count)?;
         writeln!(formatter, "Commit gap {:.0} ms at most", self.max_commit_gap_ms)?;
         writeln!(formatter, "Send lag   p99 {}", format_time(self.generator_lag_p99_ms))?;
@@ -57,20 +57,30 @@ impl fmt::Display for PaymentStatistics {
     }
 }
 
-fn write_sessions(formatter: &mut fmt::Formatter<'_>, report: &SessionReport) -> fmt::Result {
+fn write_wallets(formatter: &mut fmt::Formatter<'_>, report: &WalletReport) -> fmt::Result {
+    let WalletReport { paid_count, scheduled_count, paid_per_s, .. } = report;
+    writeln!(formatter, "Wallets    {paid_count} of {scheduled_count} whole payments paid, {paid_per_s:.0}/s")?;
     for (label, Percentiles { count, p50_ms, p99_ms, p999_ms }) in [
+        ("start to pay", &report.start_to_pay),
         ("pay to context", &report.pay_to_context),
         ("pay to certificate", &report.pay_to_certificate),
         ("pay to end", &report.pay_to_end),
-        ("certificate to payee", &report.certificate_to_detection),
+        ("pay to the shop's paid", &report.pay_to_detection),
+        ("payroll to certificate", &report.payroll_to_certificate),
         ("sync", &report.sync),
+        ("sync after an absence", &report.sync_after_absence),
     ] {
         let [p50, p99, p999] = [*p50_ms, *p99_ms, *p999_ms].map(format_time);
         writeln!(formatter, "Wallets    {label}: {count} times, p50 {p50}, p99 {p99}, p99.9 {p999}")?;
     }
-    for (role, traffic) in &report.traffic {
-        let (count, sent, received) = (traffic.connection_count, traffic.sent_bytes, traffic.received_bytes);
-        writeln!(formatter, "{role:>10} {count:.1} connections, {sent:.0} bytes sent, {received:.0} received")?;
+    let operations = Vec::from_iter(report.operations.iter().map(|(purpose, count)| format!("{count:.3} {purpose}")));
+    writeln!(formatter, "Operations for each payment: {}", operations.join(", "))?;
+    for (kind, traffic) in &report.requests {
+        let (count, sent, received) = (traffic.request_count, traffic.sent_bytes, traffic.received_bytes);
+        writeln!(
+            formatter,
+            "Requests   for each payment: {count:.3} {kind}, {sent:.0} bytes sent, {received:.0} received"
+        )?;
     }
     for (step, failure) in &report.failures {
         writeln!(formatter, "Failures   {} in {step}, first: {}", failure.count, failure.first_cause)?;

@@ -5,10 +5,11 @@
 
 use crate::{
     history::History,
-    load::{ArrivalQueue, Assignment, Generator},
+    load::{Assignment, Generator, Load},
     progress::start_progress,
     resources::{GENERATOR_ROLE, ResourceMonitor, RoleUsage},
     retry::retry_until,
+    wallets::WalletRecorder,
 };
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -21,7 +22,7 @@ use std::{
 };
 use tokio::{task::spawn_blocking, time::Instant};
 
-const PROTOCOL_VERSION: u8 = 2;
+const PROTOCOL_VERSION: u8 = 3;
 const BUFFER_SIZE: usize = 256 << 10;
 const JOIN_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -98,7 +99,8 @@ pub async fn join_run(address: &str) -> Result<()> {
     .await??;
     let (network, assignment) = serde_json::from_str(&text)?;
     let generator = Generator::connect(&network, assignment).await?;
-    let arrivals = ArrivalQueue::fill(generator.clone()).await?;
+    let recorder = WalletRecorder::new(generator.clone());
+    let load = Load::prepare(&generator, &recorder).await?;
     channel.send(&())?;
     spawn_blocking({
         let channel = channel.clone();
@@ -108,8 +110,9 @@ pub async fn join_run(address: &str) -> Result<()> {
 
     let _progress = start_progress("Running the workload", None);
     let start_us = generator.client.clock.read_us();
-    let (status_queries, resources) = ResourceMonitor::measure(generator.send_load(arrivals, start_us), Vec::new).await;
-    let history =
-        generator.complete_history(History { start_us, status_queries: status_queries?, ..History::default() });
+    let (status_queries, resources) = ResourceMonitor::measure(generator.send_load(&load, start_us), Vec::new).await;
+    let wallet_failures = Vec::from_iter(load.record_final_states().await.err().map(|error| format!("{error:#}")));
+    let history = History { start_us, status_queries: status_queries?, wallet_failures, ..History::default() };
+    let history = generator.complete_history(history, &recorder);
     spawn_blocking(move || channel.send(&(history, &resources[GENERATOR_ROLE]))).await?
 }

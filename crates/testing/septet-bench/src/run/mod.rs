@@ -18,11 +18,12 @@ use crate::{
     checker::Assumptions,
     history::{Clock, History},
     ledger_reader::check_histories,
-    load::{ArrivalQueue, Generator, RealWallets},
+    load::{Generator, Load},
     orders::{Officers, OrderLog},
     progress::start_progress,
     report::{Measurements, Report},
     resources::{GENERATOR_ROLE, ResourceMonitor, measure_directory_bytes},
+    wallets::{RealWallets, WalletRecorder},
     workload::{Action, Processes, Workload},
 };
 use anyhow::{Context, Result};
@@ -51,7 +52,8 @@ pub struct Run {
     pub officers: Officers,
     pub real_wallets: RealWallets,
     pub orders: OrderLog,
-    arrivals: Mutex<Option<ArrivalQueue>>,
+    load: Load,
+    recorder: Arc<WalletRecorder>,
     followers: Followers,
     /// What [`Self::execute`] has recorded besides payments and orders.
     results: Mutex<(History, Measurements)>,
@@ -80,7 +82,6 @@ impl Run {
 
     /// Runs the phases and events, then removes the faults and waits for the remaining orders.
     pub async fn execute(&self) -> Result<()> {
-        let arrivals = self.arrivals.lock().take().context("the workload has already been executed")?;
         let measure_disk = || self.local_banks.as_ref().map(|_| measure_directory_bytes(&self.devnet.path));
         let initial_disk_bytes = measure_disk();
         let initial_stage_totals = self.read_stage_totals().await;
@@ -94,7 +95,7 @@ impl Run {
         };
         let orders_finished = Notify::new();
         let send_load = async {
-            let load = ResourceMonitor::measure(self.generator.send_load(arrivals, start_us), list_processes);
+            let load = ResourceMonitor::measure(self.generator.send_load(&self.load, start_us), list_processes);
             let storage = Mutex::default();
             let ((status_queries, resources), faults, phase_profiles) = tokio::select! {
                 outputs = async { tokio::join!(load, self.inject_scheduled_faults(start), self.profile_phases(start)) } => outputs,
@@ -134,8 +135,8 @@ impl Run {
     }
 
     /// Records a real wallet's error as a violation, so that the rest of the history is still checked.
-    fn record_wallet_failure<T: Default>(&self, result: Result<T>) -> T {
-        result.map_err(|error| self.results.lock().0.wallet_failures.push(format!("{error:#}"))).unwrap_or_default()
+    fn record_wallet_failure(&self, result: Result<()>) {
+        self.results.lock().0.wallet_failures.extend(result.err().map(|error| format!("{error:#}")));
     }
 
     async fn inject_scheduled_faults(&self, start: Instant) -> Result<()> {
@@ -178,14 +179,15 @@ impl Run {
         self.remove_faults()?;
         let progress = start_progress("Collecting the histories", None);
         let orders = self.take_order_records().await;
-        let final_balances = self.record_wallet_failure(self.real_wallets.read_balances().await);
+        let results = tokio::join!(self.real_wallets.record_final_states(), self.load.record_final_states());
+        self.record_wallet_failure(results.0.and(results.1));
         // The newest checkpoints extend the checked part of the ledger to its end.
         join_all(BankId::ALL.map(|bank| self.generator.client.get_status(bank))).await;
         let (history, mut measurements) = std::mem::take(&mut *self.results.lock());
         let quorum_changes = self.local_banks.as_ref().map(LocalBanks::list_quorum_changes).unwrap_or_default();
         let epoch_unix_us = self.get_clock().get_epoch_unix_us();
-        let history = History { epoch_unix_us, orders, final_balances, quorum_changes, ..history };
-        let mut histories = vec![self.generator.complete_history(history)];
+        let history = History { epoch_unix_us, orders, quorum_changes, ..history };
+        let mut histories = vec![self.generator.complete_history(history, &self.recorder)];
         for (history, usage) in block_in_place(|| self.followers.receive_results())? {
             measurements.resources.entry(GENERATOR_ROLE.into()).or_default().add_usage(&usage);
             histories.push(history);

@@ -5,10 +5,11 @@ use crate::{
     banks::{LocalBanks, LocalOptions, LocalServices},
     base_state::BaseState,
     history::ProofSource,
-    load::{ArrivalQueue, Assignment, Generator, RealWallets, check_real_proof_workload},
+    load::{Assignment, Generator, Load, check_real_proof_workload},
     orders::{Officers, OrderLog},
     progress::start_progress,
     simulator::PROVING_TIME,
+    wallets::{RealWallets, WalletRecorder},
     workload::{Action, Workload},
 };
 use anyhow::{Context, Result, ensure};
@@ -26,7 +27,7 @@ use tokio::task::{block_in_place, spawn_blocking};
 /// How to run a workload.
 #[derive(Clone, Debug, clap::Parser)]
 pub struct RunOptions {
-    /// The directory of cached fixtures and of each run's banks and wallets
+    /// The directory of cached fixtures and of each run's servers
     #[arg(long, default_value = ".septet/bench", value_name = "DIRECTORY")]
     pub work_directory: PathBuf,
     /// Keep the run's bank directories and logs
@@ -68,7 +69,10 @@ impl Run {
         let history_file = options.history.as_deref().map(create_file).transpose()?;
         let listener = options.listen.map(std::net::TcpListener::bind).transpose().context("cannot bind --listen")?;
         let progress = start_progress("Generating proof parameters", None);
-        let proving_time = spawn_blocking(|| *PROVING_TIME).await?;
+        let proving_time = match workload.proving_time_ms {
+            Some(time_ms) => Duration::from_secs_f64(time_ms / 1e3),
+            None => spawn_blocking(|| *PROVING_TIME).await?,
+        };
         drop(progress);
         let (devnet, local_banks) = match &options.network {
             Some(path) => (open_network(path, &workload)?, None),
@@ -86,6 +90,7 @@ impl Run {
         let progress = start_progress("Funding the real wallets", None);
         let (orders, home_banks) = (OrderLog::new(workload.events.len()), workload.list_officer_banks());
         let assignment = Assignment {
+            host_round_trip: local_banks.as_ref().map_or(Duration::ZERO, |_| workload.get_service_round_trip()),
             workload,
             proof_source: options.proof_source,
             proving_time,
@@ -96,13 +101,13 @@ impl Run {
         };
         let generator = Generator::connect(&devnet.network, assignment).await?;
         let officers = Officers::new(&devnet, generator.client.clock)?;
-        let real_wallets =
-            RealWallets::create(directory.path(), &devnet.network, generator.clone(), &officers, &home_banks).await?;
+        let recorder = WalletRecorder::new(generator.clone());
+        let real_wallets = RealWallets::create(&recorder, &officers, &home_banks).await?;
         drop(progress);
 
         let followers = Followers::accept(listener, &devnet.network, &generator.assignment).await?;
         generator.preload_payments().await?;
-        let arrivals = ArrivalQueue::fill(generator.clone()).await?;
+        let load = Load::prepare(&generator, &recorder).await?;
         block_in_place(|| followers.wait_until_ready())?;
         Ok(Self {
             devnet,
@@ -112,7 +117,8 @@ impl Run {
             officers,
             real_wallets,
             orders,
-            arrivals: Mutex::new(Some(arrivals)),
+            load,
+            recorder,
             followers,
             results: Mutex::default(),
             catch_up_timeout: Duration::from_secs(options.catch_up_timeout.into()),

@@ -6,7 +6,7 @@
 
 mod payment;
 
-pub use payment::{AccountPayment, Draft, PaymentDrafter, ProvingCircuit, Roots, derive_request_tag};
+pub use payment::{AccountPayment, Draft, PaymentDrafter, ProvingCircuit, Roots};
 
 use crate::random::derive_rng;
 use blstrs::{G1Affine, G2Affine};

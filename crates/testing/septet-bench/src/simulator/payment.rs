@@ -15,7 +15,6 @@ use septet_crypto::{
     poseidon::{Domain, hash_many},
 };
 use septet_curve::{BackendKind, FixedBaseMultiplier, get_jubjub_arithmetic};
-use septet_first_circuit::RequestTag;
 use septet_ledger::{
     AccountBody, AccountKind, Anchor, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, OutputNote, Payment, PaymentBody,
     ProvenOperation, STATE_CIPHERTEXT_SIZE, StateCiphertext, TransitionHeader,
@@ -71,20 +70,10 @@ pub struct Draft {
 }
 
 impl Draft {
-    /// Returns the tag of the request that the payment pays.
-    pub fn derive_request_tag(&self) -> RequestTag {
-        derive_request_tag(&self.commitments[1])
-    }
-
     /// Makes the proof one of another statement. Its points stay well-formed.
     pub fn invalidate_proof(&mut self) {
         self.proof.c_offset += Scalar::ONE;
     }
-}
-
-/// Returns the tag of the request that the generator pays with the output of `commitment`.
-pub fn derive_request_tag(commitment: &NoteCommitment) -> RequestTag {
-    RequestTag::from_secret(&commitment.0.as_bytes().as_chunks().0[0])
 }
 
 /// Returns an output whose tag and encrypted note, which banks cannot interpret, are pseudorandom bytes.
@@ -229,8 +218,7 @@ impl PaymentDrafter {
     ) -> Vec<Payment> {
         let create_statement = |(draft, roots): (&'a Draft, Roots)| {
             let mut rng = ChaCha8Rng::from_seed(*draft.commitments[0].0.as_bytes());
-            let mut outputs = draft.commitments.map(|commitment| create_output(commitment, &mut rng));
-            outputs[1].tag = draft.derive_request_tag().derive_payment_tag((&draft.nullifiers[0]).into());
+            let outputs = draft.commitments.map(|commitment| create_output(commitment, &mut rng));
             let body = PaymentBody {
                 ledger_id: self.ledger_id,
                 circuit_version,

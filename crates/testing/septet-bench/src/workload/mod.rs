@@ -12,7 +12,7 @@ pub use event::{Action, Event, Processes};
 pub use impairment::Impairment;
 pub use schedule::{Companions, Ranking, ScheduledPayment};
 pub use traffic::{Arrival, Phase, Traffic};
-pub use wallets::WalletActivity;
+pub use wallets::{Absence, PopulationSize, WalletActivity};
 
 use crate::faulty::Behavior;
 use anyhow::{Context, Result, ensure};
@@ -46,6 +46,8 @@ pub struct Workload {
     pub is_within_capacity: bool,
     #[serde(default)]
     pub uses_relays: bool,
+    #[serde(default)]
+    pub proving_time_ms: Option<f64>,
     pub traffic: Traffic,
     pub wallets: Option<WalletActivity>,
     pub archive: Option<ArchivePolicy>,
@@ -100,7 +102,7 @@ impl Workload {
             phase.rate_per_s *= scale.rate_scale;
             phase.end_rate_per_s = phase.end_rate_per_s.map(|rate| rate * scale.rate_scale);
         }
-        self.wallets.iter_mut().for_each(|wallets| wallets.sync_rate_per_s *= scale.rate_scale);
+        self.wallets.iter_mut().for_each(|wallets| wallets.apply_rate_scale(scale.rate_scale));
         for event in &mut self.events {
             event.at_s *= scale.duration_scale;
         }
@@ -139,6 +141,11 @@ impl Workload {
         Duration::from_secs_f64(self.wallet_round_trip_ms / 1e3)
     }
 
+    /// Returns whether the scheduled payments reach the banks only through relays.
+    pub fn needs_relays(&self) -> bool {
+        self.uses_relays || self.wallets.is_some()
+    }
+
     /// Lists each faulty process as its bank and behavior.
     pub fn list_faulty_behaviors(&self) -> impl Iterator<Item = (BankId, Behavior)> {
         let corrupting = self.events.iter().filter_map(|event| match &event.action {
@@ -168,14 +175,14 @@ impl Workload {
         }
         self.validate_impairments().context("[[impairment]]")?;
         check_range("wallet_round_trip_ms", self.wallet_round_trip_ms, 0.0, MAX_WALLET_ROUND_TRIP_MS)?;
+        check_range("proving_time_ms", self.proving_time_ms.unwrap_or(0.0), 0.0, 60_000.0)?;
         check_range("retry_timeout_ms", self.retry_timeout_ms, 1.0, MAX_DURATION_S * 1e3)?;
         check_range("deadline_ms", self.deadline_ms, 1.0, MAX_DURATION_S * 1e3)?;
         ensure!(
-            !self.uses_relays || self.get_first_rule_version() >= septet_ledger::RuleVersion::V4,
-            "uses_relays needs a ledger that starts under rule version 4 or later"
+            !self.needs_relays() || self.get_first_rule_version() >= septet_ledger::RuleVersion::V4,
+            "uses_relays and [wallets] need a ledger that starts under rule version 4 or later"
         );
         self.traffic.validate().context("[traffic]")?;
-        self.wallets.iter().try_for_each(WalletActivity::validate).context("[wallets]")?;
         self.archive.iter().try_for_each(ArchivePolicy::validate).context("[archive]")?;
         let faulty_count = BANK_COUNT - self.list_honest_banks().len();
         check_range("the number of faulty banks", faulty_count as f64, 0.0, MAX_FAULTY_BANKS as f64)?;
@@ -186,6 +193,7 @@ impl Workload {
         let payment_count =
             self.phases.iter().map(Phase::get_expected_count).sum::<f64>() + f64::from(self.preloaded_payment_count);
         check_range("the number of payments", payment_count, 0.0, MAX_PAYMENT_COUNT as f64)?;
+        self.wallets.iter().try_for_each(|wallets| wallets.validate(self)).context("[wallets]")?;
         for (index, event) in self.events.iter().enumerate() {
             event.validate(self).with_context(|| format!("event {}", index + 1))?;
         }
@@ -224,6 +232,13 @@ pub(crate) mod tests {
         for entry in std::fs::read_dir(directory).unwrap() {
             assert!(!Workload::load(&entry.unwrap().path()).unwrap().get_duration().is_zero());
         }
+    }
+
+    #[test]
+    fn accepts_the_keys_of_wallets_without_mailboxes() {
+        let keys = "payee_lead_ms = 500\nnotes_per_sync = 9\nunpaid_requests_per_sync = 1\npaid_requests_per_sync = 1";
+        let workload: Workload = format!("{SMOKE}\n[wallets]\nsync_rate_per_s = 10\n{keys}").parse().unwrap();
+        assert_eq!(workload.wallets.as_ref().unwrap().compute_size(&workload, 2).persons, 0..1_100);
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use crate::harness::{BANKS, create_deadline, create_workload, run_workload, start_run};
 use septet_bench::{
-    history::{OrderRecord, PaymentKind, Response},
+    history::{OrderRecord, PaymentKind, PaymentRecord, ProofSource, Response},
     retry::retry_until,
     run::Run,
 };
@@ -28,7 +28,7 @@ async fn order_freeze(run: &Run, account: AccountId, approval_count: usize) -> O
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn sequences_no_real_payment_after_the_cutoff_while_a_bank_lags() {
+async fn sequences_no_payment_after_the_cutoff_while_a_bank_lags() {
     let mut workload = create_workload(1, 0, &[]);
     workload.round_trip_ms = 20.0;
     let run = start_run(workload).await;
@@ -36,12 +36,14 @@ async fn sequences_no_real_payment_after_the_cutoff_while_a_bank_lags() {
     for (index, delay) in [Duration::ZERO, Duration::from_millis(30), Duration::MAX].into_iter().enumerate() {
         // A freeze that follows another one sooner would be queued, and always lose the race.
         sleep(Duration::from_millis(run.devnet.network.genesis.freeze_interval_ms)).await;
-        let mut order = order_freeze(&run, run.real_wallets.accounts[index], 4).await;
+        let draft = run.generator.draft_payment(10 + index as u32, 2, Amount(10));
+        let mut order = order_freeze(&run, draft.plaintext.sender, 4).await;
         let order_id = order.order_id.unwrap();
         order.approving_banks.insert(BANKS[4]);
         run.officers.sign_off(OfficerRole::Maker, BANKS[4], order_id, create_deadline()).await.unwrap();
-        let transfer = run.real_wallets.request_transfer(index, Amount(10)).await.unwrap();
-        let payment = run.real_wallets.prove_payment(&transfer).await.unwrap().unwrap();
+        let payment = run.generator.complete_draft(&draft).to_operation();
+        let record =
+            PaymentRecord::new(PaymentKind::Frozen, ProofSource::Simulated, draft.plaintext, payment.get_body());
 
         // Bank 7 admits the payment under the old root, and offers it to the other banks after the cutoff.
         run.apply_action("action = 'partition', groups = [[1, 2, 3, 4, 5, 6], [7]]");
@@ -55,9 +57,7 @@ async fn sequences_no_real_payment_after_the_cutoff_while_a_bank_lags() {
         };
         let submit = async {
             let _ = timeout(delay, cutoff_reached.notified()).await;
-            run.generator
-                .submit_to_banks(transfer.create_record(PaymentKind::Frozen, &payment), &payment.clone().into(), &BANKS)
-                .await
+            run.generator.submit_to_banks(record, &payment, &BANKS).await
         };
         let responses = tokio::join!(submit, freeze).0;
         let cutoff = order.sequences[&BANKS[4]];

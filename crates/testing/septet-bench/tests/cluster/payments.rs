@@ -42,3 +42,29 @@ async fn settles_every_payment_through_relays_while_each_fails_in_turn() {
     let report = run_workload(workload).await;
     assert!(report.measurements.resources["relay"].cpu_ms > 0);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn delivers_whole_payments_while_two_banks_a_relay_and_a_host_fail() {
+    let tables = "[wallets]
+        shop_fraction = 0.6
+        payroll_fraction = 0.1
+        payroll_row_count = 4
+        sync_rate_per_s = 5
+        absences = [{ fraction = 0.2, days = 0.5 }]
+        person_count = 40
+        shop_count = 2
+        [[event]]\nat_s = 2\naction = 'kill'\nbanks = [2]\nrelays = [1]
+        [[event]]\nat_s = 2\naction = 'pause'\nbanks = [3]\nhosts = [2]
+        [[event]]\nat_s = 0\naction = 'freeze'\nlabel = 'a'\nfirst_payer_rank = 1\nwallet_count = 4
+        approving_banks = [1, 4, 5, 6, 7]
+        [[event]]\nat_s = 7\naction = 'reveal'\npayment_count = 10\napproving_banks = [1, 4, 5, 6, 7]";
+    let mut workload: Workload = format_workload(8, 20, tables).parse().unwrap();
+    (workload.preloaded_payment_count, workload.proving_time_ms) = (10, Some(50.0));
+    let expected_count = workload.schedule_payments().count();
+    let wallets = run_workload(workload).await.wallets.unwrap();
+    assert!(wallets.failures.is_empty(), "{:?}", wallets.failures);
+    assert!(wallets.frozen_count > 0 && wallets.paid_count + wallets.frozen_count == expected_count);
+    assert!(wallets.pay_to_detection.p999_ms.is_some() && wallets.payroll_to_certificate.p999_ms.is_some());
+    assert!(wallets.operations["payment"] == 1.0 && wallets.operations["sweep"] > 0.0, "{:?}", wallets.operations);
+    assert!(wallets.requests["bank/payments"].request_count >= 1.0);
+}

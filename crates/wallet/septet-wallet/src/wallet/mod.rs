@@ -2,6 +2,7 @@
 
 mod events;
 mod paying;
+mod preloaded;
 mod receipts;
 mod requests;
 mod serving;

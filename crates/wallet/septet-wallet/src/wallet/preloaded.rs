@@ -1,0 +1,14 @@
+//! The accounts in the base state of a test ledger, which have no registration entry.
+
+use super::Wallet;
+use crate::Result;
+use septet_account::{ImportedNote, Input};
+
+impl Wallet {
+    /// Starts an account that the ledger's base state has registered with `notes`. [`Self::sync`] then opens it.
+    #[doc(hidden)]
+    pub async fn start_preloaded_account(&self, notes: Vec<ImportedNote>) -> Result<()> {
+        self.load_core().await?;
+        self.apply_input(Input::Open(notes)).await
+    }
+}
