@@ -1,12 +1,13 @@
 //! Everyday use, and recovery from the seed.
 
 use crate::common::TIMEOUT;
-use crate::gateway::HostBehavior;
+use crate::gateway::{Exchange, HostBehavior};
 use crate::network::{HOME_BANK, Network};
 use crate::traffic::create_output;
 use crate::user::{User, get_text, select_after};
 use futures::future::try_join_all;
 use septet_api::endpoint::{PAYMENTS, READS};
+use septet_api::reads::Table;
 use septet_console::model::OfficerRole;
 use septet_crypto::{Address, Amount};
 use septet_ledger::OutputNote;
@@ -71,8 +72,8 @@ async fn pays_withdraws_and_proves_a_payment() {
     );
     assert_eq!(payer.get_error_code(&["receive", "receipt"]).await, "invalid_input");
     let receipt = fs::read(payer.get_path("receipt")).unwrap();
-    // The last 8 bytes are the position, which only the payee checks.
-    for index in 0..receipt.len() - 8 {
+    // The position, which only the payee checks, precedes the length of the empty list of committee changes.
+    for index in (0..receipt.len() - 12).chain(receipt.len() - 4..receipt.len()) {
         let mut bytes = receipt.clone();
         bytes[index] ^= 1;
         let result = septet_wallet::Receipt::from_bytes(&bytes)
@@ -356,4 +357,27 @@ async fn reports_concurrent_payments_to_a_listening_wallet() {
     assert_eq!(payee.run_command(&["balance"]).await["available"], "0.06");
     assert_eq!(payee.run_command(&["history"]).await.as_array().unwrap().len(), 4);
     assert_eq!(payee.get_error_code(&["sync"]).await, "wallet_in_use");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn searches_a_large_ledger_only_after_a_sign_of_another_copy() {
+    let network = Network::start().await;
+    let user = User::create(&network, 1_000).await;
+    let (backup, withdrawal) =
+        (user.create_backup(), ["withdraw", "--amount", "1", "--beneficiary", "DE02120300000000202051"]);
+    user.run_command(&withdrawal).await;
+    network.commit_outputs(&[None; 2_100]).await;
+    network.wait_for_anchor().await;
+    let sync_and_count_lookups = async |expected: &str| {
+        user.gateways.take_exchanges();
+        assert_eq!(user.sync_balance().await, expected);
+        let exchanges = user.gateways.take_exchanges();
+        exchanges.iter().flat_map(Exchange::list_tables).filter(|table| matches!(table, Table::Directory(_))).count()
+    };
+    // No snapshot shows the withdrawal, so only the files can tell that they are a copy.
+    user.restore_backup(&backup);
+    assert_ne!(sync_and_count_lookups("9.00").await, 0);
+    network.commit_outputs(&[None; 2_100]).await;
+    network.wait_for_anchor().await;
+    assert_eq!(sync_and_count_lookups("9.00").await, 0);
 }

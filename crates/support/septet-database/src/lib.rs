@@ -20,7 +20,11 @@ pub fn open_encrypted(path: &Path, key: &[u8; 32]) -> rusqlite::Result<Connectio
     // SQLite releases its initialization lock before it initializes SQLCipher, and until then other threads cannot set
     // a key. If the initialization fails, so do the calls below.
     static INITIALIZATION: Once = Once::new();
-    INITIALIZATION.call_once(|| drop(Connection::open_in_memory()));
+    INITIALIZATION.call_once(|| {
+        // This keeps OpenSSL from freeing its state when the process exits, which crashes any thread that ends meanwhile.
+        openssl_sys::init();
+        drop(Connection::open_in_memory());
+    });
     let connection = Connection::open(path)?;
     // SQLite without SQLCipher would ignore the key. It returns no row here, which is an error.
     connection.pragma_query_value(None, "cipher_version", |_| Ok(()))?;

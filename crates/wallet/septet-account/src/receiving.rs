@@ -116,14 +116,17 @@ pub(crate) fn credit_delivery(account: &mut Account, step: &mut Step, delivery: 
         note.owner == keys.address.account_id && !note.is_registered && note.commit() == output.commitment
     };
     let opened = opening.filter(is_own).map(|note| (note, NoteContent { amount: note.amount, ..Default::default() }));
-    let Some((note, content)) = keys.decrypt_note(&output).or(opened) else { return };
+    let decrypted = keys.decrypt_note(&output);
+    // A restore cannot read any other note, so the wallet absorbs it at once, as it does an exposed one.
+    let is_exposed = decrypted.is_none();
+    let Some((note, content)) = decrypted.or(opened) else { return };
     let reception = step.read_index(IndexKey::Reception(sequence));
     match reception {
         Some(Reception::Imported) => return account.jobs.remove_job(step, JobId::LocateOutput(sequence)),
         Some(Reception::Verified { .. }) => {}
         None => record_payment(account, step, (reference, time_ms, &output), content),
     }
-    settlement::credit_note(account, step, position, UnspentNote { note, is_exposed: false }, Some(sequence));
+    settlement::credit_note(account, step, position, UnspentNote { note, is_exposed }, Some(sequence));
 
     // Equal deposits have equal commitments, so a false location can name the position of another one.
     let is_taken = PositionUse::read(step, position).sequence.is_some_and(|other| other != sequence);

@@ -37,6 +37,10 @@ pub(crate) struct DriverState {
     pub escrow_key: Option<EscrowPoint>,
     /// False until a sync has read the snapshot of a restored wallet and all its operations.
     pub is_complete: bool,
+    /// Whether another copy of the wallet may have made operations that this one has yet to look for.
+    pub may_lack_operations: bool,
+    /// The number of the ledger's outputs when it last looked for them.
+    pub searched_note_count: u64,
     /// The position from which the outputs have yet to be trial-decrypted, during a scan.
     pub scan_position: Option<u64>,
     /// The ledger's time at the start of the last complete sync.
@@ -44,7 +48,7 @@ pub(crate) struct DriverState {
     /// The number of the ledger's outputs at that time.
     pub synced_note_count: u64,
     pub is_frozen: bool,
-    /// Whether the mailboxes have accepted messages that no stored snapshot covers.
+    /// Whether the wallet has accepted messages or made operations since it last stored a snapshot.
     pub is_snapshot_outdated: bool,
     pub ledger_activity: LedgerActivity,
     pub feed_end: FeedCursor,

@@ -82,7 +82,16 @@ impl Context {
         self.passphrase.read_passphrase(PASSPHRASE_VARIABLE)
     }
 
+    /// Opens the wallet for a command that uses the network.
     fn open_wallet(&self, options: Options) -> Result<Wallet> {
+        std::thread::scope(|scope| {
+            // This takes about as long as opening the wallet, and would otherwise delay the first handshake.
+            scope.spawn(septet_api::transport::seed_tls_generator);
+            self.open_wallet_offline(options)
+        })
+    }
+
+    fn open_wallet_offline(&self, options: Options) -> Result<Wallet> {
         Ok(Wallet::open(&self.directory, &self.read_passphrase()?, options)?)
     }
 

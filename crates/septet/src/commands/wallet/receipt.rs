@@ -88,16 +88,19 @@ impl Receive {
         let wallet = &context.open_wallet(Options::default())?;
         let progress = context.show_progress(wallet, "Receiving");
         let ImportedReceipt { payment, was_already_received } = wallet.import_receipt(receipt).await?;
-        let snapshot = wallet.store_snapshot().await;
+        // A restore finds a note through the snapshot, or in the state that absorbs it if its ciphertext is unreadable.
+        let (snapshot, is_idle) = tokio::join!(wallet.store_snapshot(), wallet.wait_for_operations());
+        let cause = snapshot.err().map(|error| error.to_string());
+        let cause = cause.or_else(|| (!is_idle).then(|| "an operation of the wallet is unfinished".to_owned()));
         drop(progress);
 
         let entry = HistoryEntry::Received(payment);
         let (row, balance) = (HistoryRow::new(wallet, &entry), BalanceReport::new(wallet, wallet.get_status()));
         let mut value = json!(row);
         value["was_already_received"] = was_already_received.into();
-        value["is_restorable"] = snapshot.is_ok().into();
+        value["is_restorable"] = cause.is_none().into();
         value["balance"] = json!(balance);
-        let warning = snapshot.err().map(|error| format!("Keep the receipt, since a restore may need it: {error}."));
+        let warning = cause.map(|cause| format!("Keep the receipt, since a restore may need it: {cause}."));
         let heading = if was_already_received {
             "This payment was already received. The receipt adds nothing."
         } else {

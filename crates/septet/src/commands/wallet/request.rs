@@ -40,7 +40,7 @@ fn parse_duration(text: &str) -> Result<Duration, jiff::Error> {
 
 impl Request {
     pub(super) async fn run(self, context: &Context) -> Result<()> {
-        let wallet = context.open_wallet(Options::default())?;
+        let wallet = context.open_wallet_offline(Options::default())?;
         let amount = self.amount.map(|text| wallet.get_genesis().currency.parse_amount(&text)).transpose()?;
         let request = wallet.create_request(amount, self.memo.unwrap_or_default(), self.expires_in).await?;
         let encode_request = || QrCode::with_error_correction_level(request.to_string(), EcLevel::L);

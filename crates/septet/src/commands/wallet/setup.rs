@@ -8,7 +8,8 @@ use septet_config::files;
 use septet_crypto::BankId;
 use septet_ledger::NetworkFile;
 use septet_wallet::{
-    ConnectionSettings, Options, Profile, Wallet, derive_home_bank, generate_mnemonic_for_bank, parse_mnemonic,
+    ConnectionSettings, HistoryEntry, Options, Profile, ReceivedKind, Wallet, derive_home_bank,
+    generate_mnemonic_for_bank, parse_mnemonic,
 };
 use serde_json::json;
 use std::{path::PathBuf, time::Duration};
@@ -79,7 +80,12 @@ impl Register {
         wallet.set_delay_handler(context.create_delay_handler(&progress));
         wallet.wait_for_registration(Duration::from_secs(self.timeout.into())).await?;
         drop(progress);
-        print_account(context, &wallet, wallet.get_status().is_registered, false)
+        print_account(context, &wallet, wallet.get_status().is_registered, false)?;
+        let mut entries = wallet.list_history().await?;
+        entries.retain(
+            |entry| matches!(entry, HistoryEntry::Received(payment) if payment.kind == ReceivedKind::Registration),
+        );
+        Ok(wallet.mark_entries_reported(&entries).await?)
     }
 }
 

@@ -3,6 +3,10 @@
 //! The seed file is written once, and last, so a directory holds a wallet exactly if it has that file. If the file is a
 //! symbolic link, the lock and the records are beside its target, so all names of one wallet share them.
 
+mod lock;
+
+pub(crate) use lock::Lock;
+
 use crate::profile::Seed;
 use crate::records::{Records, Write};
 use crate::{Profile, Result, WalletError, import};
@@ -11,11 +15,11 @@ use borsh::BorshSerialize as _;
 use septet_config::files;
 use septet_crypto::{PassphraseKey, SealedBytes, decode, encoding};
 use septet_first_circuit::FILE_VERSIONS;
-use std::fs::{self, File, TryLockError};
+use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::{MetadataExt as _, chown};
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use zeroize::Zeroizing;
 
 /// The file with the seed, which the passphrase encrypts.
@@ -41,11 +45,6 @@ pub(crate) struct Directory {
     pub path: PathBuf,
     /// The seed file, without symbolic links.
     seed_path: PathBuf,
-}
-
-/// Excludes other writers until it is dropped.
-pub(crate) struct Lock {
-    _file: File,
 }
 
 fn remove_file_if_present(path: &Path) -> anyhow::Result<()> {
@@ -93,22 +92,9 @@ impl Directory {
     }
 
     fn acquire_lock_within(&self, timeout: Duration) -> Result<Lock> {
-        let path = self.seed_path.with_file_name(LOCK_FILE_NAME);
-        let file = File::create(&path)
-            .with_context(|| format!("cannot write to the wallet's directory {}", self.path.display()))?;
-        let start = Instant::now();
-        loop {
-            match file.try_lock() {
-                Err(TryLockError::WouldBlock) if start.elapsed() < timeout => {
-                    std::thread::sleep(Duration::from_millis(20));
-                }
-                Err(TryLockError::WouldBlock) => return Err(WalletError::InUse(self.path.clone())),
-                result => {
-                    result.with_context(|| format!("cannot lock {}", path.display()))?;
-                    return Ok(Lock { _file: file });
-                }
-            }
-        }
+        let lock = Lock::acquire(&self.seed_path.with_file_name(LOCK_FILE_NAME), self.get_records_path(), timeout);
+        let lock = lock.with_context(|| format!("cannot write to the wallet's directory {}", self.path.display()))?;
+        lock.ok_or_else(|| WalletError::InUse(self.path.clone()))
     }
 
     fn get_records_path(&self) -> PathBuf {

@@ -93,3 +93,18 @@ fn shares_the_lock_and_the_records_through_a_symbolic_link() {
     let message = create_wallet(&alias).err().unwrap().to_string();
     assert!(message.contains("symbolic link whose target is missing"), "{message}");
 }
+
+#[test]
+fn recognizes_records_that_were_overwritten_in_place() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, records_path) = (directory.path(), directory.path().join(RECORDS_FILE_NAME));
+    let has_known_records = || Directory::find(path).unwrap().acquire_lock().unwrap().has_known_records();
+    drop(create_wallet(path).unwrap());
+    let bytes = fs::read(&records_path).unwrap();
+    drop(Wallet::open(path, PASSPHRASE, Options::default()).unwrap());
+    WalletReader::open(path, PASSPHRASE).unwrap().read_status().unwrap();
+    assert!(has_known_records());
+    fs::write(&records_path, bytes).unwrap();
+    assert_eq!(get_open_error(path, "wrong").get_code(), "wrong_passphrase");
+    assert!(!has_known_records());
+}

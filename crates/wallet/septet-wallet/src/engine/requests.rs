@@ -4,8 +4,11 @@ use super::Engine;
 use crate::{Result, WalletError};
 use septet_account::{Answer, ProofTask, Request, RequestId};
 use septet_proof::{Proof, ProvingKey};
-use std::sync::Arc;
-use tokio::task::JoinSet;
+use std::{sync::Arc, time::Duration};
+use tokio::{task::JoinSet, time::Instant};
+
+/// A witness is fetched again if the proving key takes this much longer, because an old anchor would mark the operation.
+const MAX_WITNESS_AGE: Duration = Duration::from_millis(300);
 
 /// Who waits for the answer to a request.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,13 +57,7 @@ impl RunningRequests {
     pub fn start_request(&mut self, engine: &Arc<Engine>, id: RequestId, request: Request) {
         let (engine, class) = (engine.clone(), RequestClass::from_request(&request));
         self.receipt_count += usize::from(class == RequestClass::Receipt);
-        self.tasks.spawn(async move {
-            let start = std::time::Instant::now();
-            let kind = std::mem::discriminant(&request);
-            let result = engine.answer_request(request).await;
-            tracing::debug!(?kind, duration = ?start.elapsed(), error = ?result.as_ref().err(), "a request has ended");
-            Completion { id, class, result }
-        });
+        self.tasks.spawn(async move { Completion { id, class, result: engine.answer_request(request).await } });
     }
 
     fn finish_request(&mut self, result: Result<Completion, tokio::task::JoinError>) -> Option<Completion> {
@@ -92,10 +89,13 @@ impl Engine {
         match request {
             Request::Prove(task) => self.prove(task).await.map(Answer::Proof),
             Request::ImportFirstCircuit => self.answer_import().await,
-            Request::FetchWitness { is_sweep, .. } if self.options.prover.is_none() => {
-                // A first download of the key would otherwise age the anchor.
-                self.load_proving_key(is_sweep).await?;
-                Ok(self.network.answer_request(request).await?)
+            Request::FetchWitness { positions, is_sweep } if self.options.prover.is_none() => {
+                let fetch_witness = || async {
+                    let request = Request::FetchWitness { positions: positions.clone(), is_sweep };
+                    Ok((self.network.answer_request(request).await?, Instant::now()))
+                };
+                let (_, (witness, arrival_time)) = tokio::try_join!(self.load_proving_key(is_sweep), fetch_witness())?;
+                Ok(if arrival_time.elapsed() > MAX_WITNESS_AGE { fetch_witness().await?.0 } else { witness })
             }
             request => Ok(self.network.answer_request(request).await?),
         }

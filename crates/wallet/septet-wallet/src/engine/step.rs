@@ -73,8 +73,14 @@ struct AnswerSummary {
 type StepOutput = (Vec<(RequestId, Request)>, Option<u64>);
 
 impl Store {
-    pub fn load(profile: &Profile, settings: Settings, records: Records, lock: Option<Lock>) -> Result<Self> {
-        let state = DriverState::read(&records)?;
+    pub fn load(profile: &Profile, settings: Settings, mut records: Records, mut lock: Option<Lock>) -> Result<Self> {
+        let mut state = DriverState::read(&records)?;
+        if let Some(lock) = &mut lock {
+            if !lock.has_known_records() && !std::mem::replace(&mut state.may_lack_operations, true) {
+                records.write_records(vec![state.to_write()])?;
+            }
+            lock.adopt_records();
+        }
         Ok(Self {
             account: state.load_account(profile, settings, &records)?,
             records,
@@ -152,6 +158,8 @@ impl Store {
             };
             if let Some(index) = self.submissions.iter().position(|submitted| *submitted == commitment) {
                 self.submissions.remove(index);
+                // The next snapshot tells the wallet's other copies to look for the operation.
+                self.state.is_snapshot_outdated = true;
                 summary.own_receipts.insert(operation.sequence, operation.receipt.clone());
             }
         }

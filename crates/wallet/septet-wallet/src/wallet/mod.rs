@@ -120,12 +120,10 @@ impl Wallet {
         let directory = Directory::find(directory)?;
         let lock = directory.acquire_lock()?;
         let connect = || -> Result<_> {
-            septet_api::transport::seed_tls_generator();
             let network_file = Arc::new(files::read_json(&directory.path.join(NETWORK_FILE_NAME))?);
             let settings = files::read_json(&directory.path.join(SETTINGS_FILE_NAME))?;
             Ok((SharedNetwork::new(Arc::clone(&network_file), settings)?, network_file))
         };
-        // Each takes tens of milliseconds.
         let (seed, connection) = std::thread::scope(|scope| {
             let thread = scope.spawn(connect);
             (directory.read_seed(passphrase), thread.join().expect("the thread does not panic"))

@@ -240,6 +240,7 @@ impl Wallet {
         // The ids depend on all earlier payments, including those of other copies and of the first circuit.
         let had_pending_payments = self.get_status().pending_count > 0;
         let prepare = async {
+            self.request_operation_search().await?;
             self.update_balance(SyncOptions::default()).await?;
             self.get_shared_network().fetch_circuit(false).await?;
             self.engine.wait_until(self.engine.get_failure_count(), |_, status| status.is_ready()).await

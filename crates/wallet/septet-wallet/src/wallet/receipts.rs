@@ -2,17 +2,18 @@
 
 use super::{SyncOptions, Wallet};
 use crate::engine::{Draft, Store};
-use crate::{Result, WalletError};
+use crate::{FeedEvent, Result, WalletError};
 use septet_account::{Delivery, Destination, HistoryEntry, Input, Receipt, ReceivedPayment, SentPayment};
 use septet_crypto::Note;
 use septet_ledger::{PaymentReference, view::CommittedOperation};
+use std::sync::atomic::{AtomicBool, Ordering};
 
 /// The result of [`Wallet::import_receipt`].
 #[derive(Clone, Debug)]
 pub struct ImportedReceipt {
     /// The payment's entry in the history.
     pub payment: ReceivedPayment,
-    /// Whether the history had it before.
+    /// Whether the user has seen the payment before, or another copy of the wallet had credited it.
     pub was_already_received: bool,
 }
 
@@ -50,6 +51,28 @@ impl Wallet {
         self.engine.read_store(find_entry).await
     }
 
+    /// Updates the balance, and returns [`ImportedReceipt::was_already_received`] for the payment `reference`.
+    async fn check_earlier_reception(&self, reference: PaymentReference) -> Result<bool> {
+        self.load_core().await?;
+        let was_known = self.find_received(reference).await?.is_some();
+        let is_in_mailbox = AtomicBool::new(false);
+        let read_mail = || async {
+            let mail = self.engine.network.read_mail().await?;
+            let is_payment =
+                |input: &Input| matches!(input, Input::ReceiveReceipt(receipt) if receipt.reference == reference);
+            is_in_mailbox.fetch_or(mail.inputs.iter().any(is_payment), Ordering::Relaxed);
+            Result::<_>::Ok(mail)
+        };
+        self.receive_mail(read_mail).await?;
+        self.update_balance(SyncOptions::default()).await?;
+        let Some(payment) = self.find_received(reference).await? else { return Ok(false) };
+        if !was_known {
+            // Unless a mailbox has just delivered it, only another copy's snapshot or operation can have named it.
+            return Ok(!is_in_mailbox.into_inner());
+        }
+        Ok(!self.list_unreported_events().await?.0.contains(&FeedEvent::Recorded(HistoryEntry::Received(payment))))
+    }
+
     /// Credits the payment of `receipt`, once. A later [`Self::sync`] records it in the snapshot at the mailbox hosts.
     pub async fn import_receipt(&self, receipt: Receipt) -> Result<ImportedReceipt> {
         let (_, note) = receipt.verify_output(&self.get_committees()).map_err(WalletError::from_invalid_input)?;
@@ -57,9 +80,7 @@ impl Wallet {
             return Err(WalletError::from_invalid_input("the receipt is of a payment to another account"));
         }
         let reference = receipt.certificate.entry.to_reference();
-        let was_already_received = self.find_received(reference).await?.is_some();
-        // An old copy first learns which notes the newer one has spent.
-        self.update_balance(SyncOptions::default()).await?;
+        let was_already_received = self.check_earlier_reception(reference).await?;
         let committed = CommittedOperation { operation: receipt.operation, certificate: receipt.certificate };
         let locate_output = || async {
             let delivery = self.engine.network.locate_output(&committed).await?;

@@ -18,6 +18,9 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const LISTENER_SYNC_INTERVAL: Duration = Duration::from_secs(10);
 
 const DEFAULT_MAX_SCAN_COUNT: u64 = 65_536;
+/// The search for other copies' operations costs in proportion to the outputs since the last one. Up to this many, a
+/// sync makes it without any sign of another copy.
+const MAX_ROUTINE_SEARCH_COUNT: u64 = 4_096;
 
 /// What a sync does beyond the usual.
 #[derive(Clone, Copy, Debug, Default)]
@@ -26,7 +29,7 @@ pub struct SyncOptions {
     pub scans_outputs: bool,
     /// If a mailbox has lost messages, a sync scans a ledger of up to this many outputs anyway. The default is 65,536.
     pub max_scan_count: Option<u64>,
-    /// Looks the payments of all open requests up at the banks, whatever the mailboxes have delivered.
+    /// Asks the banks for the payments of all open requests and for the operations of other copies, without any sign of them.
     pub is_full: bool,
 }
 
@@ -40,6 +43,7 @@ impl Draft<'_> {
     /// Saves `mail` together with the cursors that follow it, and returns whether more follows.
     fn accept_mail(&mut self, mail: Mail) -> bool {
         self.store.state.is_snapshot_outdated |= !mail.inputs.is_empty();
+        self.store.state.may_lack_operations |= mail.has_other_copy;
         self.inputs.extend(mail.inputs);
         self.inputs.push(Input::RecordAccess);
         self.engine.network.accept_mail(mail.progress);
@@ -109,8 +113,6 @@ impl Wallet {
                 let mail = listener.wait_for_mail().await;
                 let accept = move |draft: &mut Draft<'_>| {
                     draft.require_restart_time(restart_time_ms)?;
-                    // The snapshot of another copy means that it may have paid too.
-                    draft.inputs.extend(mail.has_other_copy.then_some(Input::Sync));
                     Ok(draft.accept_mail(mail))
                 };
                 match self.engine.run_command(Vec::new(), accept).await {
@@ -124,17 +126,15 @@ impl Wallet {
 
     /// Stores a snapshot of the saved state, with which the hosts delete the messages that it covers.
     pub async fn store_snapshot(&self) -> Result<()> {
-        let start = |draft: &mut Draft<'_>| {
-            let (store, network) = (&mut *draft.store, &draft.engine.network);
-            let Some(account) = &store.account else { return Ok(None) };
-            // Mail that an earlier command of this step has accepted is not in the account yet.
-            if !store.state.is_snapshot_outdated || !draft.inputs.is_empty() {
-                return Ok(None);
-            }
-            let snapshot = account.create_snapshot(septet_wallet_network::MAX_SNAPSHOT_BYTES);
+        // No step runs meanwhile, so the account has exactly the messages that the network layer acknowledges.
+        let network = self.engine.network.clone();
+        let start = move |store: &Store| {
+            let account = store.account.as_ref().filter(|_| store.state.is_snapshot_outdated);
+            let snapshot =
+                account.and_then(|account| account.create_snapshot(septet_wallet_network::MAX_SNAPSHOT_BYTES));
             Ok(snapshot.map(|snapshot| (store.state.feed_end, network.store_snapshot(snapshot))))
         };
-        let Some((feed_end, upload)) = self.engine.run_command(Vec::new(), start).await? else { return Ok(()) };
+        let Some((feed_end, upload)) = self.engine.read_store(start).await? else { return Ok(()) };
         upload.await?;
         let finish = move |draft: &mut Draft<'_>| {
             let state = &mut draft.store.state;
@@ -190,14 +190,32 @@ impl Wallet {
         Ok(())
     }
 
-    /// Returns when the wallet has every operation that any of its copies had made before this call.
-    pub(super) async fn find_operations(&self, failure_count: u64) -> Result<()> {
-        let start = |draft: &mut Draft<'_>| {
-            draft.inputs.push(Input::Sync);
-            Ok(draft.engine.activity.borrow().sync_count)
+    /// Makes the next [`Self::update_balance`] look for the operations of other copies, as it does after a sign of one.
+    pub(super) async fn request_operation_search(&self) -> Result<()> {
+        let prepare = |draft: &mut Draft<'_>| {
+            draft.store.state.may_lack_operations = true;
+            Ok(())
         };
-        let sync_count = self.engine.run_command(Vec::new(), start).await?;
-        self.engine.wait_until(failure_count, |activity, _| activity.sync_count > sync_count).await
+        self.engine.run_command(Vec::new(), prepare).await
+    }
+
+    /// Returns when the wallet has every operation that its copies had made before this call, if there is a sign of
+    /// another copy, or if the ledger has gained at most `max_routine_count` outputs since the last search.
+    async fn find_operations(&self, failure_count: u64, note_count: u64, max_routine_count: Option<u64>) -> Result<()> {
+        let start = move |draft: &mut Draft<'_>| {
+            let state = &draft.store.state;
+            let new_count = note_count.saturating_sub(state.searched_note_count);
+            let is_due = state.may_lack_operations || !state.is_complete || Some(new_count) <= max_routine_count;
+            draft.inputs.extend(is_due.then_some(Input::Sync));
+            Ok(is_due.then(|| draft.engine.activity.borrow().sync_count))
+        };
+        let Some(sync_count) = self.engine.run_command(Vec::new(), start).await? else { return Ok(()) };
+        self.engine.wait_until(failure_count, |activity, _| activity.sync_count > sync_count).await?;
+        let finish = move |draft: &mut Draft<'_>| {
+            (draft.store.state.may_lack_operations, draft.store.state.searched_note_count) = (false, note_count);
+            Ok(())
+        };
+        self.engine.run_command(Vec::new(), finish).await
     }
 
     /// Updates the freeze status, and returns the ledger's time and its number of outputs.
@@ -213,14 +231,18 @@ impl Wallet {
         self.apply_read(|| self.engine.network.prefetch_witness(), apply).await
     }
 
-    /// Credits all that has arrived and all that other copies have done. It waits for no operation of this copy.
+    /// Credits all that has arrived, and finds what other copies have done. It waits for no operation of this copy.
     pub async fn update_balance(&self, options: SyncOptions) -> Result<()> {
         let (engine, failure_count) = (&self.engine, self.engine.get_failure_count());
         self.load_core().await?;
         let (time_ms, note_count) = self.read_context().await?;
         engine.import_first_circuit(options).await?;
-        let read_mailboxes = self.receive_mail(|| engine.network.read_mail());
-        tokio::try_join!(read_mailboxes, self.receive_public_notes(), self.find_operations(failure_count))?;
+        let read_mailboxes = async {
+            self.receive_mail(|| engine.network.read_mail()).await?;
+            let max_routine_count = if options.is_full { u64::MAX } else { MAX_ROUTINE_SEARCH_COUNT };
+            self.find_operations(failure_count, note_count, Some(max_routine_count)).await
+        };
+        tokio::try_join!(read_mailboxes, self.receive_public_notes())?;
         if options.is_full || self.get_status().unscanned_count > 0 {
             self.find_request_payments(time_ms).await?;
         }
@@ -272,14 +294,16 @@ impl Wallet {
     }
 
     /// Waits a few seconds for the operations that pay nothing: those that absorb notes, replace an abandoned attempt,
-    /// or record another name of a paid request. Any later command continues them.
-    pub async fn wait_for_operations(&self) {
+    /// or record another name of a paid request. Returns whether all have ended. Any later command continues them.
+    pub async fn wait_for_operations(&self) -> bool {
         let wait = self.engine.wait_until(self.engine.get_failure_count(), |activity, _| activity.attempt_count == 0);
-        timeout(OPERATION_TIMEOUT, wait).await.ok();
+        matches!(timeout(OPERATION_TIMEOUT, wait).await, Ok(Ok(())))
     }
 
     /// Waits up to `max_duration` for the home bank to register the account, and then syncs.
     pub async fn wait_for_registration(&self, max_duration: Duration) -> Result<()> {
+        // The wait below would report an unreachable ledger as a missing registration.
+        self.read_context().await?;
         if !self.get_status().is_registered {
             let registration = timeout(max_duration, self.engine.network.wait_for_registration()).await;
             registration.map_err(|_| WalletError::NotRegistered(self.get_home_bank()))??;
@@ -300,6 +324,7 @@ impl Wallet {
             self.poll_mailboxes(is_direct).await
         };
         let sync_periodically = async {
+            self.request_operation_search().await?;
             let mut result = self.update_balance(SyncOptions::default()).await;
             loop {
                 let has_failed = result.is_err();
@@ -314,7 +339,7 @@ impl Wallet {
         };
         tokio::select! {
             result = poll_hosts => result,
-            never = sync_periodically => never,
+            result = sync_periodically => result,
             never = self.engine.poll_first_circuit() => Ok(never),
             error = self.wait_for_stop() => Err(error),
         }
@@ -322,8 +347,8 @@ impl Wallet {
 
     /// Does the part of a sync that the long polls leave.
     async fn refresh_listener(&self) -> Result<()> {
-        let (time_ms, _) = self.read_context().await?;
-        self.receive_public_notes().await?;
+        let (failure_count, (time_ms, note_count)) = (self.engine.get_failure_count(), self.read_context().await?);
+        tokio::try_join!(self.receive_public_notes(), self.find_operations(failure_count, note_count, None))?;
         let finish = move |draft: &mut Draft<'_>| {
             draft.store.state.synced_time_ms = Some(time_ms);
             Ok(())

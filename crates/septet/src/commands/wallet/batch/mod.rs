@@ -48,7 +48,7 @@ pub(super) async fn pay_file(
     let table = Table::read_file(path)?;
     let wallet = &context.open_wallet(Options::for_batch())?;
     let currency = &wallet.get_genesis().currency;
-    let payroll = Payroll::read(&table, currency, batch_name).map_err(create_input_error)?;
+    let payroll = Payroll::read(&table, currency).map_err(create_input_error)?;
     payroll.check_total(expected_total, currency).map_err(create_input_error)?;
     let Payroll { instructions, locations, skipped_rows, .. } = payroll;
 

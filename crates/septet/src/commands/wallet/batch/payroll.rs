@@ -1,9 +1,8 @@
 //! Turns the rows of a payroll into instructions.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
 use anyhow::{Context as _, Result, bail, ensure};
-use septet_crypto::AccountId;
 use septet_ledger::Currency;
 use septet_table::{Column, Record, Records, ReportedRow, RowLocation, Table};
 use septet_wallet::{Instruction, Memo, Payee, PaymentId};
@@ -48,7 +47,7 @@ pub(super) struct Payroll {
 struct PaymentRow {
     location: RowLocation,
     payee: Payee,
-    /// An instruction whose id remains to be set.
+    /// An instruction whose id the wallet sets, from the batch's name and its earlier payments.
     instruction: Instruction,
 }
 
@@ -138,29 +137,6 @@ impl RowReader<'_> {
     }
 }
 
-fn get_account_id(payee: &Payee) -> AccountId {
-    match payee {
-        Payee::Address(address) => address.account_id,
-        Payee::Request(request) => request.address.account_id,
-    }
-}
-
-/// Derives each row's id from `batch_name`, the payee's account and the row's index among that account's rows. Sorting
-/// rows, adding rows and replacing a request therefore pay nobody twice, and editing a paid row is an error.
-///
-/// An account's rows with an address precede those with a request, which had no such id in version 0.1.0.
-fn assign_ids(rows: &mut [PaymentRow], batch_name: &str) {
-    let mut row_counts = HashMap::new();
-    let mut rows: Vec<_> = rows.iter_mut().collect();
-    rows.sort_by_key(|row| matches!(row.payee, Payee::Request(_)));
-    for row in rows {
-        let account_id = get_account_id(&row.payee);
-        let index = row_counts.entry(account_id).and_modify(|count| *count += 1).or_insert(0u32);
-        let id = PaymentId::from_batch_row(batch_name, account_id, *index);
-        row.instruction = row.instruction.clone().with_id(id);
-    }
-}
-
 fn select_records<'a>(table: &'a Table, currency: &Currency) -> Result<Records<'a, 4>> {
     let heading_with_code = format!("amount {}", currency.code);
     let columns = [
@@ -180,7 +156,7 @@ fn select_records<'a>(table: &'a Table, currency: &Currency) -> Result<Records<'
 
 impl Payroll {
     /// Reads every row, or lists the invalid ones.
-    pub fn read(table: &Table, currency: &Currency, batch_name: &str) -> Result<Self> {
+    pub fn read(table: &Table, currency: &Currency) -> Result<Self> {
         let selection = select_records(table, currency).context("nothing was paid")?;
         let records = &selection.records;
         let row_count = records.iter().filter(|record| record.iter_texts().any(resembles_payee)).count();
@@ -205,7 +181,7 @@ impl Payroll {
                 reader.errors.push(format!("\n{}: {error:#}", record.get_location()));
             }
         }
-        let RowReader { mut payments, mut skipped_rows, errors, .. } = reader;
+        let RowReader { payments, mut skipped_rows, errors, .. } = reader;
         ensure!(
             errors.is_empty(),
             "nothing was paid, because {} of the rows are invalid:{}",
@@ -213,7 +189,6 @@ impl Payroll {
             errors[..errors.len().min(MAX_REPORTED_ROWS)].concat()
         );
         ensure!(!payments.is_empty(), "the file displays no payment below its header row");
-        assign_ids(&mut payments, batch_name);
         skipped_rows.sort_by(|first, second| first.location.cmp(&second.location));
         let (locations, instructions) = payments.into_iter().map(|row| (row.location, row.instruction)).unzip();
         Ok(Self { instructions, locations, skipped_rows, ambiguities })

@@ -3,6 +3,7 @@ use rust_xlsxwriter::{ConditionalFormatFormula, Format, Formula, Workbook, Works
 use septet_crypto::{AccountId, Address};
 use septet_ledger::Currency;
 use septet_table::Table;
+use septet_wallet::Instruction;
 
 use super::payroll::Payroll;
 
@@ -15,8 +16,8 @@ fn create_currency() -> Currency {
 }
 
 /// Reads a file as the command does without `--expected-total`.
-fn read_bytes(bytes: &[u8], batch_name: &str) -> Result<Payroll> {
-    let payroll = Payroll::read(&Table::read(bytes)?, &create_currency(), batch_name)?;
+fn read_bytes(bytes: &[u8]) -> Result<Payroll> {
+    let payroll = Payroll::read(&Table::read(bytes)?, &create_currency())?;
     payroll.check_total(None, &create_currency()).map(|()| payroll)
 }
 
@@ -25,13 +26,13 @@ fn insert_addresses(text: &str) -> String {
 }
 
 fn read_with_total(text: &str, expected_total: Option<&str>, currency: &Currency) -> Result<Payroll> {
-    let payroll = Payroll::read(&Table::read(insert_addresses(text).as_bytes())?, currency, "")?;
+    let payroll = Payroll::read(&Table::read(insert_addresses(text).as_bytes())?, currency)?;
     payroll.check_total(expected_total, currency).map(|()| payroll)
 }
 
 /// Reads `text`, in which `$A` and `$B` stand for addresses.
-fn read_text(text: &str, batch_name: &str) -> Result<Payroll> {
-    read_bytes(insert_addresses(text).as_bytes(), batch_name)
+fn read_text(text: &str) -> Result<Payroll> {
+    read_bytes(insert_addresses(text).as_bytes())
 }
 
 /// Reads a workbook that pays 10.00 in row 2 and 20.00 in row 3, after `edit_sheet` has changed it.
@@ -41,7 +42,7 @@ fn read_sheet(edit_sheet: impl FnOnce(&mut Worksheet)) -> Result<Payroll> {
     sheet.write_row(0, 0, ["payee", "amount", "memo"]).unwrap();
     sheet.write_column(1, 0, [create_address(1), create_address(2)]).unwrap().write_column(1, 1, [10, 20]).unwrap();
     edit_sheet(sheet);
-    read_bytes(&workbook.save_to_buffer().unwrap(), "")
+    read_bytes(&workbook.save_to_buffer().unwrap())
 }
 
 fn list_amounts(payroll: &Payroll) -> Vec<u64> {
@@ -59,22 +60,19 @@ fn assert_refusal(result: Result<Payroll>, expected: &str) {
 }
 
 #[test]
-fn keeps_ids_when_a_spreadsheet_sorts_and_reformats_the_file() {
-    let text = "payee,amount,memo\n$A,1234.50,salary\n$A,1234.50,salary\n$B,7,\n";
-    let mut expected = read_text(text, "").unwrap().instructions;
-    assert_ne!(expected[0], expected[1]);
+fn reads_the_same_payments_when_a_spreadsheet_sorts_and_reformats_the_file() {
+    let list_terms = |text| Vec::from_iter(read_text(text).unwrap().instructions.iter().map(Instruction::to_terms));
+    let mut expected = list_terms("payee,amount,memo\n$A,1234.50,salary\n$A,1234.50,salary\n$B,7,\n");
     expected.rotate_right(1);
     let saved = "\u{feff}Payroll\r\n\r\nName;Amount (EUR);Address;Memo\r\nx;€7,00; $B;\r\ny;1.234,50\u{a0}€;$A;salary\r\ny;1234,5 EUR;$A;salary\r\n";
-    assert_eq!(read_text(saved, "").unwrap().instructions, expected);
-    let next_month = read_text(saved, "next month").unwrap().instructions;
-    assert!(next_month.iter().all(|instruction| !expected.contains(instruction)));
+    assert_eq!(list_terms(saved), expected);
 }
 
 #[test]
 fn refuses_a_row_above_the_header() {
     for payee in ["$A", "$Aq", "septet1qq"] {
         let text = format!("a,{payee},1\nname,payee,amount\nz,$B,2\n");
-        assert_refusal(read_text(&text, ""), "row 1 has a payee above the header");
+        assert_refusal(read_text(&text), "row 1 has a payee above the header");
     }
 }
 
@@ -90,33 +88,33 @@ fn reports_each_invalid_row() {
         "7: invalid address",
         "8: amount \"£1\" is not",
     ] {
-        assert_refusal(read_text(text, ""), cause);
+        assert_refusal(read_text(text), cause);
     }
     for unit in ["$", "฿", "￥", "＄", "﷼", "％"] {
-        assert_refusal(read_text(&format!("payee,Amount ({unit})\n$A,1"), ""), "another unit than EUR");
+        assert_refusal(read_text(&format!("payee,Amount ({unit})\n$A,1")), "another unit than EUR");
     }
 }
 
 #[test]
 fn accepts_only_a_rounding_error_in_text() {
     assert_eq!(
-        list_amounts(&read_text("payee;amount\n$A;50.0499999999997\n$B;0,300000000000001", "").unwrap()),
+        list_amounts(&read_text("payee;amount\n$A;50.0499999999997\n$B;0,300000000000001").unwrap()),
         [5005, 30]
     );
-    assert_refusal(read_text("payee,amount\n$A,50.0499", ""), "more than 2 decimals");
+    assert_refusal(read_text("payee,amount\n$A,50.0499"), "more than 2 decimals");
 }
 
 #[test]
 fn checks_totals_and_reports_every_unpaid_row() {
     let text =
         "January\nname,payee,amount\nSales,,\na,$A,1\nb,$B,2\nSubtotal,,3\nc,$A,4\nSubtotal,,4\n,Total,7\nApproved,,";
-    let payroll = read_text(text, "").unwrap();
+    let payroll = read_text(text).unwrap();
     assert_eq!(list_amounts(&payroll), [100, 200, 400]);
     assert_eq!(list_skipped_rows(&payroll), [1, 3, 6, 8, 9, 10]);
-    assert_eq!(list_skipped_rows(&read_text("payee,amount\n$A,1\n$B,2\n,3", "").unwrap()), [4]);
-    assert_refusal(read_text("payee,amount\n$A,1\n$B,2\nTotal,4", ""), "is not the total of the displayed rows");
-    assert_refusal(read_text("payee,amount\n$A,1\n,1", ""), "row 3: the row has no payee");
-    assert_refusal(read_text("name,payee,amount\na,$A,1\nb,$B,2\nc,,3", ""), "row 4: the row has no payee");
+    assert_eq!(list_skipped_rows(&read_text("payee,amount\n$A,1\n$B,2\n,3").unwrap()), [4]);
+    assert_refusal(read_text("payee,amount\n$A,1\n$B,2\nTotal,4"), "is not the total of the displayed rows");
+    assert_refusal(read_text("payee,amount\n$A,1\n,1"), "row 3: the row has no payee");
+    assert_refusal(read_text("name,payee,amount\na,$A,1\nb,$B,2\nc,,3"), "row 4: the row has no payee");
 }
 
 #[test]
@@ -203,8 +201,8 @@ fn refuses_a_row_that_a_run_or_a_rule_strikes_through() {
 #[test]
 fn counts_only_payments_toward_the_row_limit() {
     let text = format!("payee,amount\n{}", "$A,1\n".repeat(10_000));
-    assert_eq!(read_text(&format!("{text}Total,10000\nApproved,"), "").unwrap().instructions.len(), 10_000);
-    assert_refusal(read_text(&format!("{text}$B,1"), ""), "10001 rows");
+    assert_eq!(read_text(&format!("{text}Total,10000\nApproved,")).unwrap().instructions.len(), 10_000);
+    assert_refusal(read_text(&format!("{text}$B,1")), "10001 rows");
 }
 
 #[test]
@@ -229,7 +227,7 @@ fn pays_no_shifted_amount_with_or_without_the_intended_total() {
         ("payee,name,gross,amount,memo\n$A,Roe,900,700,May\n$B,Doe,1,250.00,950", "1650"),
         ("payee;name;gross;amount;memo\n$A;Roe;90;60\n$B;Doe; John;300.00;-50.00", "60"),
     ] {
-        assert_refusal(read_text(text, ""), "can be read in more than one way");
+        assert_refusal(read_text(text), "can be read in more than one way");
         // The message must have no sum that the user could copy.
         let error = read_with_total(text, Some(intended_total), &create_currency()).err().unwrap().to_string();
         assert!(error.contains("the rows add up to less\n") || error.contains("the rows add up to more\n"), "{error}");
@@ -247,9 +245,9 @@ fn pays_no_shifted_amount_with_or_without_the_intended_total() {
         "1,5k",
         "1\u{a0}234,50 €",
     ] {
-        assert_refusal(read_text(&format!("payee,amount,memo\n$A,{amount}"), ""), "can be one value or two cells");
+        assert_refusal(read_text(&format!("payee,amount,memo\n$A,{amount}")), "can be one value or two cells");
     }
-    assert_refusal(read_text("payee,amount,memo\n$A,1.234,50", ""), "is ambiguous");
+    assert_refusal(read_text("payee,amount,memo\n$A,1.234,50"), "is ambiguous");
 }
 
 #[test]
@@ -268,7 +266,7 @@ fn pays_an_ambiguous_file_with_its_total() {
         ("payee,amount,tax\n$B,80.00,20.00", "ignores column C (\"tax\")"),
         ("payee,amount,rate\n$B,80.00,1.08", "ignores column C (\"rate\")"),
     ] {
-        assert_refusal(read_text(text, ""), cause);
+        assert_refusal(read_text(text), cause);
         assert_eq!(list_amounts(&read_with_total(text, Some("80"), &create_currency()).unwrap()), [8_000], "{text:?}");
     }
     let result = read_sheet(|sheet| drop(sheet.write(2, 3, "on hold").unwrap().set_column_hidden(3)));
@@ -289,7 +287,7 @@ fn pays_a_clean_file_without_a_total() {
         "payee,first name,last name,email,amount,memo\n$B,BOB,Doe,bob@example.com,80.00,January",
         "hours,rate,gross,tax,deductions,payee,amount\n10,10.00,€100.00,15.00,5.00,$B,80.00",
     ] {
-        assert_eq!(list_amounts(&read_text(text, "").unwrap()).last(), Some(&8_000), "{text:?}");
+        assert_eq!(list_amounts(&read_text(text).unwrap()).last(), Some(&8_000), "{text:?}");
     }
     let write_columns = |sheet: &mut Worksheet| {
         sheet.write_column(0, 1, ["name", "Roe", "Doe"]).unwrap().write_column(0, 2, ["hours", "40", " all"]).unwrap();
@@ -327,7 +325,7 @@ fn reads_amounts_with_three_decimals() {
 
 #[test]
 fn skips_no_mistyped_payee_in_brackets() {
-    assert_refusal(read_text("payee,amount\n$A,1\n<septet:$B?tag=,", ""), "row 3: invalid payment request");
+    assert_refusal(read_text("payee,amount\n$A,1\n<septet:$B?tag=,"), "row 3: invalid payment request");
 }
 
 #[test]
@@ -337,7 +335,7 @@ fn pays_a_file_with_a_remark_only_with_its_total() {
         "department,payee,amount\nSales,$A,70\nleft in May,$B,10",
         "hours,payee,amount\n40,$A,70\nalready paid,$B,10",
     ] {
-        assert_refusal(read_text(text, ""), "row 3");
+        assert_refusal(read_text(text), "row 3");
         assert_eq!(list_amounts(&read_with_total(text, Some("80"), &create_currency()).unwrap()), [7_000, 1_000]);
     }
     let insert_comment = |sheet: &mut Worksheet| {
