@@ -124,6 +124,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [wallet-sync](wallet-sync.md) | The first design of sync and restore, which private reads replaced. |
 | [wallet-cohorts](wallet-cohorts.md) | The first design that hid an account in a wallet's requests, which private reads replaced. |
 | [wallet-core](wallet-core.md) | The core of a wallet with account states, which does no I/O. |
+| [wallet-driver](wallet-driver.md) | The store, the loop and the prover around that core. |
 
 ## Files that users supply
 
