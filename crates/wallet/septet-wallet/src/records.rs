@@ -2,6 +2,7 @@
 
 use anyhow::{Context as _, Result, anyhow, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use rusqlite::ErrorCode::{CannotOpen, DatabaseCorrupt, DiskFull, NotADatabase, ReadOnly, SystemIoFailure};
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_account::{RecordReader, StorageError, Table};
 use septet_crypto::encoding::{decode_versioned, encode_versioned};
@@ -70,7 +71,6 @@ fn read_file_id(path: &Path) -> std::io::Result<(u64, u64)> {
 
 /// Adds the file's name to `error`, and the remedy if the file is damaged.
 fn describe_failure(path: &Path, error: anyhow::Error) -> anyhow::Error {
-    use rusqlite::ErrorCode::{DatabaseCorrupt, NotADatabase};
     let code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
     if matches!(code, Some(DatabaseCorrupt | NotADatabase)) {
         return anyhow!(
@@ -153,7 +153,29 @@ impl Records {
             database.connection.execute_batch("BEGIN")?;
             Ok(Self::Database(database))
         };
-        open().map_err(|error| describe_failure(path, error))
+        open().or_else(|error: anyhow::Error| {
+            // SQLite cannot create its shared memory file on a disk that is full or read-only.
+            let code = error.downcast_ref().and_then(rusqlite::Error::sqlite_error_code);
+            let is_unwritable = matches!(code, Some(SystemIoFailure | DiskFull | ReadOnly | CannotOpen));
+            let records = is_unwritable.then(|| Self::load_copy(path, key).ok()).flatten();
+            records.ok_or_else(|| describe_failure(path, error))
+        })
+    }
+
+    /// Reads all records from a temporary copy of the database and its log, which no process may be writing.
+    fn load_copy(path: &Path, key: &[u8; 32]) -> Result<Self> {
+        let directory = tempfile::tempdir()?;
+        let (copy_path, mut log_path) = (directory.path().join("copy"), path.as_os_str().to_owned());
+        log_path.push("-wal");
+        std::fs::write(&copy_path, std::fs::read(path)?)?;
+        if std::fs::exists(&log_path)? {
+            std::fs::write(directory.path().join("copy-wal"), std::fs::read(log_path)?)?;
+        }
+        septet_database::check_database(&copy_path, key)?;
+        let connection = Database::connect(&copy_path, key)?.connection;
+        let mut query = connection.prepare("SELECT partition_id, key, value FROM records")?;
+        let rows = query.query_map((), |row| Ok(((Partition(row.get(0)?), row.get(1)?), row.get(2)?)))?;
+        Ok(Self::Memory(rows.collect::<Result<_, _>>()?))
     }
 
     pub fn read_value(&self, partition: Partition, key: &[u8]) -> Result<Option<Vec<u8>>> {
@@ -266,6 +288,8 @@ mod tests {
         writer.write_records(vec![create_write(Partition::FEED, 1, Some("new"))]).unwrap();
         assert_eq!(read_value(&reader), b"old");
         assert_eq!(read_value(&Records::open_reader(&path, &KEY).unwrap()), b"new");
+        // The new value is only in the log.
+        assert_eq!(read_value(&Records::load_copy(&path, &KEY).unwrap()), b"new");
     }
 
     #[test]
