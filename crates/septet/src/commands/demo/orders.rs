@@ -1,6 +1,10 @@
 //! The demonstration's court orders.
 
-use super::{PAYMENT_AMOUNT, STEP_TIMEOUT, format_amount, payments::request_payment, sign_in};
+use super::{
+    PAYMENT_AMOUNT, STEP_TIMEOUT, format_amount,
+    payments::{request_payment, sync_until},
+    sign_in,
+};
 use anyhow::{Context, Result, bail, ensure};
 use septet_console::model::{OfficerRole, OrderDetail, OrderFile, OrderRequest, OrderStatus};
 use septet_crypto::{BankId, OrderId, QUORUM};
@@ -71,6 +75,8 @@ pub async fn freeze_payer(devnet: &Devnet, payer: &Wallet, payee: &Wallet) -> Re
     let request = OrderRequest::new_sample(OrderKind::Freeze, "demo-2", [payer.get_address().account_id]);
     let order_id = propose_order(devnet, &request, QUORUM).await?;
     let cutoff = wait_for_commit(devnet, order_id).await?.order.sequence.context("the freeze has no cutoff")?;
+    // A wallet that has yet to see the freeze submits a payment, which the banks refuse and which stays pending.
+    sync_until(payer, |status| status.is_frozen).await?;
     match payer.pay(request_payment(payee).await?).await {
         Err(error @ WalletError::Frozen) => Ok(((), vec![format!("from sequence number {cutoff}: {error}")])),
         Err(error) => Err(error.into()),

@@ -10,8 +10,8 @@ use septet_escrow::IdentityRecord;
 use septet_ledger::view::{CommittedOperation, GetWalletOperation};
 use septet_ledger::{CommitCertificate, Operation};
 use septet_wallet::{
-    ConnectionSettings, Instruction, Memo, Options, PaymentId, RECORDS_FILE_NAME, SEED_FILE_NAME, SyncOptions, Wallet,
-    WalletError, generate_mnemonic,
+    ConnectionSettings, Instruction, Memo, Options, PaymentId, RECORDS_FILE_NAME, SEED_FILE_NAME, Status, SyncOptions,
+    Wallet, WalletError, generate_mnemonic,
 };
 use std::{fs, path::PathBuf, time::Duration};
 
@@ -40,15 +40,21 @@ async fn open_wallet(devnet: &Devnet, bank: BankId) -> Result<Wallet> {
     Ok(wallet)
 }
 
-async fn wait_for_balance(wallet: &Wallet, expected: Amount) -> Result<()> {
+/// Syncs until the wallet's status satisfies `condition`.
+pub async fn sync_until(wallet: &Wallet, condition: impl Fn(Status) -> bool) -> Result<()> {
     let synchronize = async {
-        while wallet.get_status().available != expected.into() {
+        while !condition(wallet.get_status()) {
             tokio::time::sleep(POLL_INTERVAL).await;
             wallet.sync(SyncOptions::default()).await?;
         }
         Ok(())
     };
-    tokio::time::timeout(STEP_TIMEOUT, synchronize).await.with_context(|| format!("the balance is not {expected}"))?
+    let result = tokio::time::timeout(STEP_TIMEOUT, synchronize).await;
+    result.with_context(|| format!("the wallet's status is still {:?}", wallet.get_status()))?
+}
+
+async fn wait_for_balance(wallet: &Wallet, expected: Amount) -> Result<()> {
+    sync_until(wallet, |status| status.available == expected.into()).await
 }
 
 pub async fn open_wallets(devnet: &Devnet) -> Result<((Wallet, Wallet), Vec<String>)> {
@@ -74,7 +80,7 @@ pub async fn request_payment(payee: &Wallet) -> Result<Instruction> {
 pub fn copy_wallet(devnet: &Devnet, wallet: &Wallet) -> Result<Wallet> {
     let (source, path) = (get_wallet_path(devnet, wallet.get_home_bank()), devnet.path.join("wallet-copy"));
     fs::create_dir(&path)?;
-    for name in [SEED_FILE_NAME, "network.json", "connection.json"] {
+    for name in [SEED_FILE_NAME, "network.json", "connection.json", "proving-key.bin"] {
         fs::copy(source.join(name), path.join(name))?;
     }
     wallet.copy_records(&path.join(RECORDS_FILE_NAME))?;
