@@ -2,6 +2,7 @@
 
 import tempfile
 import time
+import urllib.request
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
@@ -33,6 +34,8 @@ class Outputs:
     identity_rows: list[dict]
     order_ids: dict[str, str]
     replacement: Replacement
+    # The wallet API's responses for the operations with a proof, indexed by sequence number.
+    operations: dict[int, bytes]
 
     def get_bundle_path(self, name: str) -> Path:
         return self.network.directory / f"{name}.evidence"
@@ -123,6 +126,15 @@ def replace_member(network: Network) -> Replacement:
     return Replacement(payment, key_files)
 
 
+def fetch_operations(network: Network, last_reference: str) -> dict[int, bytes]:
+    """Return the operations with a proof up to the payment `last_reference`."""
+    url = network.run_command("devnet", "up")["banks"][0]["wallet_urls"][0]
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    last = int(last_reference[1:].split("-")[0])
+    responses = {number: opener.open(f"{url}/v1/operations/{number}").read() for number in range(last + 1)}
+    return {number: data for number, data in responses.items() if data[2:3] in (b"\0", b"\4", b"\5")}
+
+
 def produce_outputs(network: Network) -> Outputs:
     with ThreadPoolExecutor(28) as executor:
         rows = list(executor.map(lambda number: create_customer(network, number), range(1, CUSTOMER_COUNT + 1)))
@@ -146,7 +158,9 @@ def produce_outputs(network: Network) -> Outputs:
     replacement = replace_member(network)
     references = [references[0], replacement.payment["reference"]]
     order_ids["replaced"] = execute_order(network, "replaced", "reveal", references)
-    return Outputs(network, payments, rows, order_ids, replacement)
+    for reference in references:
+        network.run_wallet_command(1, "receipt", reference, "--output", network.directory / f"{reference}.receipt")
+    return Outputs(network, payments, rows, order_ids, replacement, fetch_operations(network, references[-1]))
 
 
 @pytest.fixture(scope="session")

@@ -1,4 +1,4 @@
-"""Verify a Septet commit certificate or evidence bundle offline, and print what it proves as JSON."""
+"""Verify a Septet certificate, receipt, operation or evidence bundle offline, and print what it proves as JSON."""
 
 import argparse
 import json
@@ -11,9 +11,12 @@ from .bundle import verify_bundle
 from .committees import verify_certificate, verify_chain_file
 from .encoding import VerificationError, require
 from .genesis import Genesis, parse_genesis
+from .operations import Sweep
+from .receipts import verify_operation, verify_receipt
 
-# Applies to a genesis, committee chain or certificate. A bundle is read frame by frame.
+# Applies to a genesis, committee chain, certificate, receipt or operation. A bundle is read frame by frame.
 MAX_FILE_SIZE = 33 << 20
+PUBLIC_PAYMENT_FIELDS = ["withdrawal_amount", "account_id", "burned_amount"]
 
 
 def build_parser() -> argparse.ArgumentParser:
@@ -27,7 +30,13 @@ def build_parser() -> argparse.ArgumentParser:
     evidence = commands.add_parser("evidence", help="verify the evidence bundle of a reveal or identify order")
     evidence.add_argument("path", metavar="FILE", type=Path, help="the evidence bundle")
     evidence.set_defaults(build_report=build_evidence_report)
-    for command in (certificate, evidence):
+    receipt = commands.add_parser("receipt", help="verify a payer's receipt")
+    receipt.add_argument("path", metavar="FILE", type=Path, help="a file from `septet wallet receipt`")
+    receipt.set_defaults(build_report=build_receipt_report)
+    operation = commands.add_parser("operation", help="verify a payment, an opening or a sweep from the wallet API")
+    operation.add_argument("path", metavar="FILE", type=Path, help="the response to GET /v1/operations/SEQUENCE")
+    operation.set_defaults(build_report=build_operation_report)
+    for command in (certificate, evidence, receipt, operation):
         command.add_argument("--genesis", metavar="FILE", type=Path, required=True, help="the trusted genesis.json")
         command.add_argument("--committees", metavar="FILE", type=Path, help="a file from `septet committee export`")
     return parser
@@ -83,6 +92,18 @@ def build_evidence_report(arguments: argparse.Namespace, genesis: Genesis) -> di
         "currency": {"code": genesis.currency_code, "decimals": genesis.currency_decimals},
         "rows": evidence.rows,
     }
+
+
+def build_receipt_report(arguments: argparse.Namespace, genesis: Genesis) -> dict[str, object]:
+    currency = {"code": genesis.currency_code, "decimals": genesis.currency_decimals}
+    return {"currency": currency, **asdict(verify_receipt(read_small_file(arguments.path), genesis))}
+
+
+def build_operation_report(arguments: argparse.Namespace, genesis: Genesis) -> dict[str, object]:
+    entry, operation = verify_operation(read_small_file(arguments.path), genesis)
+    report = {"reference": entry.reference, "sequence": entry.sequence, "time_ms": entry.time_ms}
+    public_fields = ["kind"] if isinstance(operation, Sweep) else ["kind", *PUBLIC_PAYMENT_FIELDS]
+    return report | {name: getattr(operation, name) for name in public_fields}
 
 
 def convert_to_json(value: Any) -> object:

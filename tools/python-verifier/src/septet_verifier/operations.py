@@ -1,6 +1,7 @@
-"""The operations that a bundle holds, and their inclusion proofs (docs/protocol/disclosure.md, "Evidence bundle")."""
+"""The operations of bundles and receipts, and their inclusion proofs (docs/protocol/disclosure.md)."""
 
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, replace
 from enum import IntEnum
 
 from .certificate import Entry, read_certified_checkpoint, read_entry, verify_inclusion
@@ -18,9 +19,22 @@ class OrderKind(IntEnum):
 
 @dataclass(frozen=True)
 class Payment:
+    """An operation with an escrow. `account_id` is public only if `kind` is an opening or a burn."""
+
+    kind: str
     ephemeral_key: Point
     ciphertext: list[int]
-    withdrawal_amount: int
+    output_commitment: int
+    withdrawal_amount: int = 0
+    account_id: bytes | None = None
+    burned_amount: int = 0
+
+
+@dataclass(frozen=True)
+class Sweep:
+    """An operation that only absorbs notes. It has no escrow, so no order can name it."""
+
+    kind: str = "sweep"
 
 
 @dataclass(frozen=True)
@@ -54,29 +68,55 @@ class Replacement:
     approvals: dict[int, bytes]
 
 
-Operation = Payment | Registration | Order | Replacement
+Operation = Payment | Sweep | Registration | Order | Replacement
+
+
+def read_output_commitment(reader: Reader) -> int:
+    commitment = read_residue(reader, P)
+    reader.read_array(16 + 176)  # tag, ciphertext
+    return commitment
+
+
+def read_withdrawal_amount(reader: Reader) -> int:
+    amount = reader.read_integer(8)
+    reader.read_array(1 + 32)  # paying bank, beneficiary commitment
+    return amount
 
 
 def read_payment(reader: Reader, genesis: Genesis) -> Payment:
     genesis.read_ledger_id(reader)
-    reader.read_array(617 - 32)  # The fields from circuit_version to the outputs.
-    payment = Payment(read_point(reader), [read_residue(reader, P) for _ in range(3)], reader.read_integer(8))
-    reader.read_array(1 + 32)  # paying bank, beneficiary commitment
-    return payment
+    reader.read_array(393 - 32)  # The fields from circuit_version to output 0.
+    commitment, ephemeral_key = read_output_commitment(reader), read_point(reader)
+    ciphertext = [read_residue(reader, P) for _ in range(3)]
+    return Payment("first_circuit_payment", ephemeral_key, ciphertext, commitment, read_withdrawal_amount(reader))
 
 
-def read_account_operation(reader: Reader, genesis: Genesis) -> Payment:
-    """Read a body of docs/protocol/accounts.md, "Encoding". An opening or a burn pays nothing to its own account."""
+def read_state_transition(reader: Reader, genesis: Genesis, note_count: int) -> Point:
+    """Read a body of docs/protocol/accounts.md, "Encoding", up to its state ciphertext, and return its `R`."""
     genesis.read_ledger_id(reader)
     reader.read_array(171 - 32)  # The fields from circuit_version to the tracing tag.
     ephemeral_key = read_point(reader)
-    reader.read_array(715 - 235)  # The fields from the balance ciphertext to the output.
-    ciphertext = [read_residue(reader, P) for _ in range(3)]
-    kind = reader.read_variant("the account operation's kind", range(3))
-    reader.read_array(32)  # The freeze root or the account.
-    withdrawal_amount = reader.read_integer(8) if kind == 0 else 0
-    reader.read_array([1 + 32, 64, 8][kind])  # The rest of the withdrawal, the tracing point or the burned amount.
-    return Payment(ephemeral_key, ciphertext, withdrawal_amount)
+    for _ in range(1 + note_count + math.ceil(note_count / 6)):  # balance, note nullifiers, positions
+        read_residue(reader, P)
+    reader.read_array(128)  # state ciphertext
+    return ephemeral_key
+
+
+def read_account_operation(reader: Reader, genesis: Genesis) -> Payment:
+    """The escrow of an opening or a burn has a payment of nothing to its own account."""
+    ephemeral_key = read_state_transition(reader, genesis, 1)
+    reader.read_array(32)  # id nullifier
+    commitment = read_output_commitment(reader)
+    payment = Payment("account_operation", ephemeral_key, [read_residue(reader, P) for _ in range(3)], commitment)
+    match reader.read_variant("the account operation's kind", range(3)):
+        case 0:
+            reader.read_array(32)  # freeze_root
+            return replace(payment, withdrawal_amount=read_withdrawal_amount(reader))
+        case 1:
+            account_id, _tracing_point = reader.read_array(32), read_point(reader)
+            return replace(payment, kind="opening", account_id=account_id)
+        case _:
+            return replace(payment, kind="burn", account_id=reader.read_array(32), burned_amount=reader.read_integer(8))
 
 
 def read_registration(reader: Reader) -> Registration:
@@ -138,7 +178,7 @@ def read_replacement(reader: Reader, genesis: Genesis) -> Replacement:
 
 
 def read_operation(reader: Reader, genesis: Genesis) -> Operation:
-    match reader.read_variant("the operation's variant", range(5)):
+    match reader.read_variant("the operation's variant", range(6)):
         case 0:
             return read_payment(reader, genesis)
         case 1:
@@ -147,8 +187,11 @@ def read_operation(reader: Reader, genesis: Genesis) -> Operation:
             return read_order(reader, genesis)
         case 3:
             return read_replacement(reader, genesis)
-        case _:
+        case 4:
             return read_account_operation(reader, genesis)
+        case _:
+            read_state_transition(reader, genesis, 16)
+            return Sweep()
 
 
 def read_committed_operations(reader: Reader, genesis: Genesis) -> list[tuple[Entry, Operation]]:

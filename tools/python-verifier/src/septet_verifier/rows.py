@@ -1,5 +1,6 @@
 """Decryption of payments and identity records into rows (docs/protocol/payments.md and disclosure.md)."""
 
+from collections.abc import Sequence
 from dataclasses import astuple, dataclass
 
 from .certificate import Entry
@@ -61,8 +62,13 @@ def encode_label(entry: Entry, target: Target) -> bytes:
     return b"\1" + target.account_id
 
 
+def derive_keystream(secret: Point) -> Sequence[int]:
+    """Return the three pads of an escrow, and the blinding of its payment's output."""
+    return permute_state([ESCROW_KEYSTREAM_DOMAIN, *secret.to_affine(), 0, 0])[1:]
+
+
 def decrypt_payment(entry: Entry, payment: Payment, secret: Point) -> PaymentRow:
-    keystream = permute_state([ESCROW_KEYSTREAM_DOMAIN, *secret.to_affine(), 0, 0])[1:4]
+    keystream = derive_keystream(secret)[:3]
     *accounts, amount = ((element - key) % P for element, key in zip(payment.ciphertext, keystream, strict=True))
     require(amount < 1 << 64, f"the amount of payment {entry.reference} exceeds 64 bits")
     sender, recipient = (encode_integer(account, 32) for account in accounts)
