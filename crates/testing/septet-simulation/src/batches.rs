@@ -6,7 +6,7 @@ use commonware_runtime::Clock as _;
 use septet_crypto::BankId;
 use septet_fixtures::derive_link_key;
 use septet_ledger::{
-    Operation, Role,
+    Role,
     batch::{Batch, BatchBuilder, BatchKind},
 };
 use septet_messages::worker::{WorkerRequest, WorkerResponse};
@@ -18,10 +18,10 @@ pub async fn create_batch(cluster: &Cluster, clients: &Clients, origin: BankId, 
     let payment = clients.create_payment().await;
     let mut builder = BatchBuilder::new(BatchKind::Payments);
     if is_valid {
-        builder.add_operation(&Operation::Payment(payment.body.clone()), Some(payment.proof));
+        builder.add_operation(payment.get_operation(), Some(payment.proof));
     }
     let time_ms = cluster.context.current().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-    builder.seal(&payment.body.ledger_id, origin, time_ms, &derive_link_key(origin, Role::Worker))
+    builder.seal(&payment.get_body().get_context().ledger_id, origin, time_ms, &derive_link_key(origin, Role::Worker))
 }
 
 /// Sends `batch` to the first worker of `recipient`, which must be running.

@@ -2,16 +2,17 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context as _, Result, ensure};
-use septet_crypto::{BankId, EscrowKeystream, QUORUM};
+use anyhow::{Context as _, Result, bail, ensure};
+use septet_crypto::{BankId, EscrowKeystream, Nullifier, QUORUM};
 use septet_escrow::{ChunkHeader, SealedChunk, VerifiedShares, combine_shares};
 use septet_fixtures::{derive_link_key, derive_result_key};
 use septet_ledger::{
-    Disclosure, DisclosureTarget, LedgerEntry, Operation, OrderAction, OrderKind, Recipients, Role, Sequence,
-    view::ListEntries,
+    AccountKind, Disclosure, DisclosureTarget, LedgerEntry, Operation, OrderAction, OrderKind, ProvenBody, Recipients,
+    Role, Sequence, view::ListEntries,
 };
 use septet_link::Client;
 use septet_messages::custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest};
+use septet_proof::TransitionInputs;
 use septet_store::MemoryDisk;
 
 use crate::{
@@ -45,27 +46,47 @@ pub async fn check_ledgers(clients: &Clients) -> Result<()> {
             "the acknowledged operation {sequence} is lost"
         );
     }
-    let (mut nullifiers, mut used_roots, mut stale_roots) = (BTreeSet::new(), BTreeSet::new(), BTreeSet::new());
+    check_rules(&ledger)
+}
+
+/// Checks that no nullifier, id or tag repeats, that no account opens twice, and that no root outlives a freeze.
+fn check_rules(ledger: &[(LedgerEntry, Operation)]) -> Result<()> {
+    let (mut unique_values, mut opened_accounts) = (BTreeSet::new(), BTreeSet::new());
+    let (mut used_roots, mut stale_roots) = (BTreeSet::new(), BTreeSet::new());
     for (LedgerEntry { sequence, .. }, operation) in ledger {
-        match operation {
-            Operation::Payment(body) => {
-                ensure!(
-                    body.nullifiers.iter().all(|&nullifier| nullifiers.insert(nullifier)),
-                    "payment {sequence} is a double spend"
-                );
-                ensure!(
-                    !stale_roots.contains(&body.freeze_root),
-                    "payment {sequence} uses a root from before a freeze"
-                );
-                used_roots.insert(body.freeze_root);
+        let (values, freeze_root) = match operation {
+            Operation::Payment(body) => (body.nullifiers.to_vec(), Some(body.freeze_root)),
+            Operation::Account(body) => {
+                let freeze_root = match body.kind {
+                    AccountKind::Private { freeze_root, .. } => Some(freeze_root),
+                    AccountKind::Opening { account, .. } => {
+                        ensure!(opened_accounts.insert(account), "operation {sequence} opens an account again");
+                        None
+                    }
+                    AccountKind::Burn { .. } => bail!("operation {sequence} burns money that no court has seized"),
+                };
+                ([list_unique_values(&body.transition), vec![body.id_nullifier]].concat(), freeze_root)
             }
+            Operation::Sweep(body) => (list_unique_values(&body.transition), None),
             Operation::Order(order) if order.content.get_kind() == OrderKind::Freeze => {
-                stale_roots.append(&mut used_roots)
+                stale_roots.append(&mut used_roots);
+                continue;
             }
-            _ => {}
+            _ => continue,
+        };
+        ensure!(values.into_iter().all(|value| unique_values.insert(value)), "operation {sequence} is a double spend");
+        if let Some(root) = freeze_root {
+            ensure!(!stale_roots.contains(&root), "payment {sequence} uses a root from before a freeze");
+            used_roots.insert(root);
         }
     }
     Ok(())
+}
+
+fn list_unique_values<const NOTE_COUNT: usize, const ELEMENT_COUNT: usize>(
+    transition: &TransitionInputs<NOTE_COUNT, ELEMENT_COUNT>,
+) -> Vec<Nullifier> {
+    [&[transition.state_nullifier, Nullifier(transition.tracing_tag.0)][..], &transition.note_nullifiers].concat()
 }
 
 /// Returns the first `entry_count` entries of the ledger of `bank`, once it has them.
@@ -128,9 +149,13 @@ pub async fn check_reveal(clients: &Clients) -> Result<()> {
         for (payment, shared_point) in
             payments.iter().zip(combine_shares(quorum.each_ref()).context("the shares do not combine")?)
         {
-            let Operation::Payment(body) = &payment.operation else { continue };
+            let (escrow, _) = payment
+                .operation
+                .to_proven_body()
+                .and_then(ProvenBody::get_escrow)
+                .context("a revealed operation has no escrow")?;
             ensure!(
-                EscrowKeystream::derive(&shared_point.to_affine()).decrypt(&body.escrow).ok() == payment.plaintext,
+                EscrowKeystream::derive(&shared_point.to_affine()).decrypt(&escrow).ok() == payment.plaintext,
                 "a revealed payment is wrong"
             );
         }

@@ -4,26 +4,32 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use commonware_runtime::{Clock as _, Handle, Spawner as _, Supervisor as _};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rand::{
     RngExt as _,
     seq::{IndexedRandom as _, IteratorRandom as _},
 };
-use septet_bench::simulator::{Draft, PaymentDrafter, Roots};
-use septet_crypto::{AccountId, Amount, BankId, Digest, EscrowPlaintext, QUORUM};
+use septet_api::ErrorCode;
+use septet_bench::simulator::{Draft, PaymentDrafter};
+use septet_crypto::{AccountId, AccountKey, Amount, BankId, Digest, EscrowPlaintext, Nullifier, QUORUM};
+use septet_escrow::{IdentityCiphertext, IdentityRecord};
 use septet_fixtures::{derive_link_key, derive_signing_key};
 use septet_ledger::{
-    Approvable as _, Approved, CaseReference, Checkpoint, CommitCertificate, Operation, Order, OrderAction, Payment,
-    Rejection, Role, view::GetStatus,
+    Approvable as _, Approved, BankAction, CaseReference, Checkpoint, CommitCertificate, Operation, Order, OrderAction,
+    ProvenOperation, Registration, Rejection, Role, SignedAction,
+    view::{CertifiedMonthSchedule, GetMonthSchedule},
 };
 use septet_link::run_with_timeout;
 use septet_messages::worker::WorkerPool;
+use septet_proof::SWEEP_NOTE_COUNT;
 use septet_store::MemoryDisk;
 
 use crate::{
     Cluster, ProcessId,
     cluster::{LIVENESS_TIMEOUT, QUERY_TIMEOUT},
     genesis::{COMMITTEES, GENESIS},
+    operations::{OperationKind, ProvingContext, derive_nullifier},
     process::list_worker_addresses,
 };
 
@@ -35,8 +41,28 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 pub struct Acknowledgement {
     pub operation: Operation,
     pub certificate: CommitCertificate,
-    /// Present if the operation is a payment.
+    /// Present if the operation has an escrow.
     pub plaintext: Option<EscrowPlaintext>,
+}
+
+/// What two operations on account states have in common, so that the ledger must reject one.
+#[derive(Clone, Copy, Debug)]
+pub enum Conflict {
+    /// The id of two payments.
+    Id,
+    /// The state that a payment and a sweep consume.
+    State,
+    /// The note that a payment and a sweep absorb.
+    Note,
+    /// The note that two sweeps absorb.
+    SweptNote,
+    /// The account of two openings.
+    Opening,
+}
+
+impl Conflict {
+    /// Every kind of conflict.
+    pub const ALL: [Self; 5] = [Self::Id, Self::State, Self::Note, Self::SweptNote, Self::Opening];
 }
 
 /// Submits payments with simulated proofs, and approved orders, until they commit.
@@ -74,64 +100,78 @@ impl Clients {
         banks[self.cluster.context.child("rng").random_range(0..banks.len())]
     }
 
-    /// Asks random banks until one has a certified checkpoint and the escrow key.
-    pub async fn fetch_checkpoint(&self) -> (&PaymentDrafter, Checkpoint) {
+    /// Asks random banks until one has a certified checkpoint and all keys that a proof needs.
+    async fn fetch_context(&self) -> ProvingContext<'_> {
         loop {
-            if let Ok(status) =
-                self.cluster.validators[self.draw_bank().to_index()].run_query(GetStatus, QUERY_TIMEOUT).await
+            if let Ok(CertifiedMonthSchedule { months, status }) =
+                self.cluster.validators[self.draw_bank().to_index()].run_query(GetMonthSchedule, QUERY_TIMEOUT).await
                 && let Some(escrow_key) = status.parameters.escrow_key
             {
                 let drafter = self.drafter.get_or_init(|| PaymentDrafter::new(GENESIS.get_ledger_id(), escrow_key));
-                return (drafter, status.certified_checkpoint.checkpoint);
+                let checkpoint = status.certified_checkpoint.checkpoint;
+                if !status.parameters.needs_month_keys() {
+                    return ProvingContext { drafter, checkpoint, month: None };
+                }
+                if let Some((month, &key)) = months.schedule.find_month_key(checkpoint.anchor.time_ms) {
+                    return ProvingContext { drafter, checkpoint, month: Some((month, key)) };
+                }
             }
             self.cluster.context.sleep(RETRY_DELAY).await;
         }
+    }
+
+    /// Returns the checkpoint of a random bank, once payments are possible.
+    pub async fn fetch_checkpoint(&self) -> Checkpoint {
+        self.fetch_context().await.checkpoint
+    }
+
+    /// Returns `value` mixed with the time. A run with seed 0 repeats the random numbers of the run that made its
+    /// initial state, but not its times.
+    fn make_unique(&self, value: Nullifier) -> Nullifier {
+        let time = self.cluster.context.current().duration_since(std::time::UNIX_EPOCH).unwrap_or_default();
+        derive_nullifier(value, time.as_millis() as u64)
     }
 
     async fn draft_payment(&self) -> Draft {
         let mut rng = self.cluster.context.child("rng");
         let [sender, recipient] = rng.random::<[u64; 2]>().map(|value| AccountId(value.into()));
         let plaintext = EscrowPlaintext { sender, recipient, amount: Amount(rng.random()) };
-        let mut draft = self.fetch_checkpoint().await.0.draft_payments(&[plaintext], &mut rng).remove(0);
-        // A run with seed 0 repeats the random numbers of the run that made its initial state, but not its times.
-        let time_ms =
-            self.cluster.context.current().duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_millis();
-        draft.nullifiers = draft.nullifiers.map(|nullifier| {
-            let hash = septet_crypto::hash_value("simulation/nullifier", &(nullifier, time_ms));
-            let index = u64::from_le_bytes(hash.0.as_chunks().0[0]);
-            septet_crypto::Nullifier(septet_fixtures::derive_element("simulation/nullifier", index))
-        });
+        let mut draft = self.fetch_context().await.drafter.draft_payments(&[plaintext], &mut rng).remove(0);
+        draft.nullifiers = draft.nullifiers.map(|nullifier| self.make_unique(nullifier));
+        draft.id_nullifier = self.make_unique(draft.id_nullifier);
         draft
     }
 
-    async fn prove_payment(&self, draft: &Draft) -> Payment {
-        let (drafter, Checkpoint { anchor, freeze_root, .. }) = self.fetch_checkpoint().await;
-        drafter.complete_drafts([(draft, Roots { anchor, freeze_root })]).remove(0)
+    async fn prove_operation(&self, draft: &Draft, kind: OperationKind) -> ProvenOperation {
+        self.fetch_context().await.prove_operation(draft, kind, &mut self.cluster.context.child("rng"))
     }
 
     /// Returns a new valid payment without submitting it.
-    pub async fn create_payment(&self) -> Payment {
-        self.prove_payment(&self.draft_payment().await).await
+    pub async fn create_payment(&self) -> ProvenOperation {
+        self.prove_operation(&self.draft_payment().await, OperationKind::Payment).await
     }
 
-    /// Submits `draft` to random workers until it commits, or until one reports that a nullifier is spent.
-    async fn settle_draft(&self, draft: Draft) -> bool {
+    /// Submits `draft` to random workers until it commits, or until one reports that a nullifier or the id is spent.
+    async fn settle_draft(&self, draft: Draft, kind: OperationKind) -> bool {
         let context = &self.cluster.context;
-        let mut payment = self.prove_payment(&draft).await;
+        let mut proven = self.prove_operation(&draft, kind).await;
         loop {
             let worker = ProcessId::list_workers(self.draw_bank())
                 .choose(&mut context.child("rng"))
                 .and_then(|id| self.cluster.find_worker(id));
-            let attempt = async { Some(worker?.submit_payment(payment.clone()).await) };
+            let attempt = async { Some(worker?.submit_payment(proven.clone()).await) };
             match run_with_timeout(context, ATTEMPT_TIMEOUT, attempt).await.flatten() {
                 Some(Ok(certificate)) => {
-                    let (operation, plaintext) = (Operation::Payment(payment.body), Some(draft.plaintext));
+                    let operation = proven.get_operation().clone();
+                    let plaintext = proven.get_body().get_escrow().map(|_| draft.plaintext);
                     self.acknowledgements.lock().push(Acknowledgement { operation, certificate, plaintext });
                     return true;
                 }
-                Some(Err(error)) if error == Rejection::SpentNullifier.into() => return false,
+                Some(Err(error)) if matches!(error.code, ErrorCode::SpentNullifier | ErrorCode::RepeatedId) => {
+                    return false;
+                }
                 Some(Err(error)) if error == Rejection::StaleFreezeRoot.into() => {
-                    payment = self.prove_payment(&draft).await
+                    proven = self.prove_operation(&draft, kind).await
                 }
                 Some(Err(error)) => tracing::debug!(%error, "a payment attempt failed"),
                 None => {}
@@ -140,23 +180,71 @@ impl Clients {
         }
     }
 
-    /// Submits `count` different payments with the same nullifiers at once. Exactly one must commit.
-    async fn settle_conflicting_payments(&self, count: usize) {
-        let drafts = futures::future::join_all((0..count).map(|_| self.draft_payment())).await;
-        let nullifiers = drafts[0].nullifiers;
-        let attempts = drafts.into_iter().map(|mut draft| {
-            draft.nullifiers = nullifiers;
-            self.settle_draft(draft)
-        });
-        let committed_count =
-            futures::future::join_all(attempts).await.into_iter().filter(|&is_committed| is_committed).count();
+    /// Submits the conflicting `drafts` at once. Exactly one must commit.
+    async fn settle_one_draft(&self, drafts: Vec<(Draft, OperationKind)>) {
+        let kinds = Vec::from_iter(drafts.iter().map(|(_, kind)| *kind));
+        let attempts = drafts.into_iter().map(|(draft, kind)| self.settle_draft(draft, kind));
+        let committed_count = join_all(attempts).await.into_iter().filter(|&is_committed| is_committed).count();
         if committed_count != 1 {
-            self.cluster
-                .monitor
-                .lock()
-                .violations
-                .push(format!("{committed_count} of {count} payments with the same nullifiers committed"));
+            let violation = format!("{committed_count} of the conflicting operations {kinds:?} committed");
+            self.cluster.monitor.lock().violations.push(violation);
         }
+    }
+
+    /// Submits `count` different payments with the same nullifiers at once.
+    async fn settle_conflicting_payments(&self, count: usize) {
+        let mut drafts = join_all((0..count).map(|_| self.draft_payment())).await;
+        let nullifiers = drafts[0].nullifiers;
+        drafts.iter_mut().for_each(|draft| draft.nullifiers = nullifiers);
+        self.settle_one_draft(drafts.into_iter().map(|draft| (draft, OperationKind::Payment)).collect()).await;
+    }
+
+    async fn register_account(&self, account_key: AccountKey) -> AccountId {
+        let (bank, ledger_id) = (self.draw_bank(), GENESIS.get_ledger_id());
+        let (account, escrow_key) =
+            (AccountId::derive(&account_key, bank), self.fetch_context().await.drafter.escrow_key);
+        let mut rng = self.cluster.context.child("rng");
+        let identity =
+            IdentityCiphertext::encrypt(&IdentityRecord::default(), &escrow_key, ledger_id, account, &mut rng);
+        let registration = Registration { account_key, identity: identity.expect("an empty record fits") };
+        let action = BankAction::Register(registration.into());
+        let signed_action = SignedAction::sign(&ledger_id, bank, action, &derive_signing_key("approval", bank));
+        self.commit_operation(Operation::Bank(signed_action)).await;
+        account
+    }
+
+    async fn settle_conflict(&self, conflict: Conflict) {
+        let (first, mut second) = futures::join!(self.draft_payment(), self.draft_payment());
+        let note_index = self.cluster.context.child("rng").random_range(0..SWEEP_NOTE_COUNT);
+        let (payment, sweep) = (OperationKind::Payment, OperationKind::Sweep { note_index });
+        let kinds = match conflict {
+            Conflict::Id => {
+                second.id_nullifier = first.id_nullifier;
+                [payment; 2]
+            }
+            Conflict::State => {
+                second.nullifiers[0] = first.nullifiers[0];
+                [sweep, payment]
+            }
+            Conflict::Note => {
+                second.nullifiers[1] = first.nullifiers[1];
+                [payment, sweep]
+            }
+            Conflict::SweptNote => {
+                second.nullifiers[1] = first.nullifiers[1];
+                [OperationKind::Sweep { note_index: 0 }, sweep]
+            }
+            Conflict::Opening => {
+                [OperationKind::Opening(self.register_account(AccountKey(first.id_nullifier.0)).await); 2]
+            }
+        };
+        self.settle_one_draft([first, second].into_iter().zip(kinds).collect()).await;
+    }
+
+    /// Starts two operations that share only the value of `conflict`. One must commit before the simulation ends.
+    pub fn start_conflict(self: &Arc<Self>, conflict: Conflict) {
+        let clients = self.clone();
+        self.start_task(async move { clients.settle_conflict(conflict).await });
     }
 
     /// Makes one payment, and returns the simulated time until its certificate arrived.

@@ -13,13 +13,14 @@ mod keys;
 mod latency;
 mod lost_disks;
 mod monitor;
+mod operations;
 mod process;
 mod scenario;
 mod simulation;
 
 pub use batches::{create_batch, send_batch};
 pub use checks::{check_reveal, read_ledger};
-pub use clients::Clients;
+pub use clients::{Clients, Conflict};
 pub use cluster::{Cluster, DiskImages};
 pub use environment::CrashKind;
 pub use genesis::{FIRST_RULE_VERSION, GENESIS};

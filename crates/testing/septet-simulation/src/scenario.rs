@@ -244,6 +244,7 @@ impl Scenario<'_> {
             match rng.random_range(0..20) {
                 0 => self.clients.start_freeze(),
                 1..3 => self.clients.start_payments(2),
+                index @ 3..8 => self.clients.start_conflict(crate::Conflict::ALL[index - 3]),
                 _ => self.clients.start_payments(1),
             }
             self.cluster.context.sleep(draw_duration(&mut rng, 2.0, 4_000.0)).await;

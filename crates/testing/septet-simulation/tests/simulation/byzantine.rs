@@ -170,7 +170,7 @@ fn halts_on_conflicting_certified_checkpoint() {
 fn answers_unavailable_while_three_banks_suspend_it() {
     run_scenario(0, async |cluster, clients| {
         let get_worker = |bank| cluster.find_worker(ProcessId::Worker(bank, 0)).unwrap();
-        let (origin, ledger_id) = (BANKS[6], clients.create_payment().await.body.ledger_id);
+        let (origin, ledger_id) = (BANKS[6], clients.create_payment().await.get_body().get_context().ledger_id);
         let submit_payment = async || get_worker(origin).submit_payment(clients.create_payment().await).await.err();
         let send_empty_batch = async |bank| {
             let key = derive_link_key(origin, Role::Worker);

@@ -9,7 +9,7 @@ use septet_api::ErrorCode;
 use septet_crypto::{BankId, Digest};
 use septet_fixtures::derive_link_key;
 use septet_ledger::{
-    Operation, Role,
+    Role,
     batch::{BatchBuilder, BatchKind},
     view::{FindPayment, NullifierStatus},
 };
@@ -137,9 +137,11 @@ fn commits_payment_of_a_batch_that_its_origin_never_certifies() {
         clients.settle_payment().await?;
         let (payment, key) = (clients.create_payment().await, derive_link_key(BANKS[5], Role::Worker));
         let mut builder = BatchBuilder::new(BatchKind::Payments);
-        builder.add_operation(&Operation::Payment(payment.body.clone()), Some(payment.proof));
+        builder.add_operation(payment.get_operation(), Some(payment.proof));
         let time_ms = cluster.get_status(BANKS[6]).await.unwrap().certified_time_ms;
-        let request = WorkerRequest::StoreBatch(builder.seal(&payment.body.ledger_id, BANKS[5], time_ms, &key).into());
+        let request = WorkerRequest::StoreBatch(
+            builder.seal(&payment.get_body().get_context().ledger_id, BANKS[5], time_ms, &key).into(),
+        );
         let worker = cluster.find_worker(ProcessId::Worker(BANKS[6], 0)).unwrap();
         let response = worker.handle_request(&key.get_public_key(), request).await;
         assert!(matches!(response, WorkerResponse::Acknowledged(_)), "{response:?}");
@@ -208,8 +210,20 @@ fn reports_unhealthy_banks_and_answers_at_once_during_a_stall() {
         cluster.wait_until_ready(&BANKS[2..]).await?;
         clients.settle_payment().await?;
         for payment in payments {
-            let status = worker.answer_query(FindPayment(payment.body.nullifiers[0])).await?;
+            let status = worker.answer_query(FindPayment(payment.get_body().get_first_nullifier())).await?;
             assert!(matches!(status, NullifierStatus::Spent(_)));
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn commits_one_operation_of_each_conflict_between_payments_sweeps_and_openings() {
+    run_scenario(0, async |cluster, clients| {
+        for _ in 0..4 {
+            septet_simulation::Conflict::ALL.into_iter().for_each(|conflict| clients.start_conflict(conflict));
+            clients.start_freeze();
+            cluster.context.sleep(Duration::from_millis(700)).await;
         }
         Ok(())
     });

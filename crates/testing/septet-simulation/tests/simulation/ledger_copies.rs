@@ -177,7 +177,8 @@ fn keeps_no_payment_that_two_banks_add_to_their_stores() {
         for &bank in &BANKS[..2] {
             let mut store = open_store(cluster, bank)?;
             let (height, time_ms) = (certified_height + 1, store.get_checkpoint().time_ms + 1);
-            let operations = vec![Operation::Payment(septet_fixtures::create_payment_body(store.get_state(), 1 << 40))];
+            let operations =
+                vec![Operation::Account(septet_fixtures::create_account_body(store.get_state(), 1 << 40).into())];
             store.execute_blocks(vec![Block { height, time_ms, consensus_data: vec![1; 32], operations }])?;
         }
         cluster.start_banks(&BANKS);

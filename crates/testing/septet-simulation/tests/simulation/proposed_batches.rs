@@ -3,7 +3,7 @@
 use septet_crypto::BankId;
 use septet_fixtures::derive_link_key;
 use septet_ledger::{
-    Committee, Operation, Role,
+    Committee, Role,
     batch::{Batch, BatchBuilder, BatchError, BatchKind},
 };
 use septet_messages::worker::{WorkerRequest, WorkerResponse, select_worker_index};
@@ -21,9 +21,10 @@ fn acknowledges_only_a_valid_batch_from_the_leader_although_its_origin_is_suspen
         BANKS.into_iter().for_each(|bank| cluster.crash_process(ProcessId::Validator(bank), CrashKind::Kill));
         let origin_key = derive_link_key(origin, Role::Worker);
         let mut builder = BatchBuilder::new(BatchKind::Payments);
-        let empty_batch = builder.clone().seal(&payment.body.ledger_id, origin, time_ms, &origin_key);
-        builder.add_operation(&Operation::Payment(payment.body.clone()), Some(payment.proof));
-        let batch = builder.seal(&payment.body.ledger_id, origin, time_ms, &origin_key);
+        let empty_batch =
+            builder.clone().seal(&payment.get_body().get_context().ledger_id, origin, time_ms, &origin_key);
+        builder.add_operation(payment.get_operation(), Some(payment.proof));
+        let batch = builder.seal(&payment.get_body().get_context().ledger_id, origin, time_ms, &origin_key);
         let digest = batch.header.compute_digest();
 
         let call_worker = async |bank, (caller, role), request| {

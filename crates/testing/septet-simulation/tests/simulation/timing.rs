@@ -6,6 +6,7 @@ use commonware_runtime::Clock as _;
 use septet_api::ErrorCode;
 use septet_crypto::FreezeRoot;
 use septet_ledger::view::ListOrders;
+use septet_ledger::{AccountKind, Operation, ProvenOperation};
 use septet_messages::validator::ORDERS_POLL_TIMEOUT;
 use septet_simulation::{CrashKind, ProcessId, measure_latency};
 
@@ -32,7 +33,7 @@ fn anchors_the_last_payment_of_a_burst_without_the_idle_interval() {
         for _ in 0..8 {
             measure_latency(clients, Duration::from_millis(30), Duration::from_millis(120)).await?;
             cluster.context.sleep(Duration::from_millis(200)).await;
-            let (_, checkpoint) = clients.fetch_checkpoint().await;
+            let checkpoint = clients.fetch_checkpoint().await;
             assert_eq!(checkpoint.anchor.note_count, checkpoint.note_count);
         }
         Ok(())
@@ -173,8 +174,12 @@ fn answers_unavailable_for_roots_above_own_checkpoint() {
 
         // A freeze can follow the isolated bank's last checkpoint within the same anchor.
         clients.select_banks(&BANKS[..1]);
-        let mut payment = clients.create_payment().await;
-        payment.body.freeze_root = FreezeRoot(1.into());
+        let payment = clients.create_payment().await;
+        let Operation::Account(mut body) = payment.get_operation().clone() else {
+            panic!("expected an account operation")
+        };
+        body.kind = AccountKind::Private { freeze_root: FreezeRoot(1.into()), withdrawal: None };
+        let payment = ProvenOperation::from((*body, payment.proof));
         assert_eq!(worker.submit_payment(payment.clone()).await.err(), Some(ErrorCode::Unavailable.into()));
         let current_worker = cluster.find_worker(ProcessId::Worker(BANKS[1], 0)).unwrap();
         assert_eq!(current_worker.submit_payment(payment).await.unwrap_err().code, ErrorCode::StaleFreezeRoot);
