@@ -48,3 +48,16 @@ The default turn timeout now grows with the circuit's domain. With 60 s for the 
 A wallet needs the anchor's month and key, verified, without a round trip. `parameters_hash` already commits to the schedule, so banks and hosts serve the parameters and the schedule as one immutable
 value under that hash. The first draft made the schedule optional. A host could then have sent none, and the wallet would have cached that answer under a valid hash until the next dealing. The schedule is
 now required whenever an accepted circuit needs it, and an empty one has a proof too.
+
+## A real run of both ceremonies
+
+Seven banks ran both ceremonies on one machine of 32 cores, at a low priority and at a load average of 170 to 450. The elapsed times are therefore upper bounds.
+
+| Step | Account circuit | Sweep circuit |
+|---|--:|--:|
+| The first four contributions to phase 1 | 68 s | 246 s |
+| The fifth, and the derivation of phase 2 | 240 s | 1,301 s |
+| Phase 2 and the approvals | 48 s | 770 s |
+
+Each bank used 38 to 40 core-minutes in all, and the transcripts have 63 MB and 251 MB. Six banks finished. The validator of bank 6 stopped during the last phase, and the others completed without it.
+The derivation dominates: each bank multiplies every coefficient of the matrices separately, without the vector arithmetic of `septet-curve`.

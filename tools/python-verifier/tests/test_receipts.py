@@ -8,8 +8,9 @@ from pathlib import Path
 import pytest
 
 from septet_verifier.committees import verify_chain_file
-from septet_verifier.encoding import VerificationError
+from septet_verifier.encoding import Reader, VerificationError
 from septet_verifier.genesis import parse_genesis
+from septet_verifier.operations import Sweep, read_operation
 from septet_verifier.receipts import verify_operation, verify_receipt
 
 RELEASE_DIRECTORY = Path(__file__).parents[3] / "tests/release-data"
@@ -77,3 +78,13 @@ def test_reports_the_public_values_of_an_operation(outputs, tmp_path):
         reports.append(run_verifier(outputs, "operation", tmp_path / "operation", "--committees", chain_path))
     withdrawals = [(item["reference"], item["withdrawal_amount"]) for item in reports if item.get("withdrawal_amount")]
     assert withdrawals == [(outputs.payments[2]["reference"], 4000)]
+    openings = {report["account_id"] for report in reports if report["kind"] == "opening"}
+    assert openings == {row["account_id"] for row in outputs.identity_rows[:2]}
+
+
+def test_reads_a_sweep_of_the_documented_size(outputs, genesis):
+    """These wallets never sweep, so the body is an account operation's common fields, followed by zeros."""
+    common_fields = next(data for data in outputs.operations.values() if data[2] == 4)[3 : 3 + 267]
+    reader = Reader(b"\5" + common_fields.ljust(1003, b"\0"))
+    assert read_operation(reader, genesis) == Sweep()
+    reader.check_end()

@@ -28,7 +28,7 @@ pub use transition::{LedgerContext, ProvenState, StateSource, TransitionInputs, 
 pub use verifier::{find_invalid_proofs, verify_batch, verify_each_proof, verify_relayed_batch};
 pub use witness::{PaymentEffects, SpentNote, Witness};
 
-/// The `circuit_version` of a ledger's first parameters. Each later ceremony takes the next number.
+/// The `circuit_version` of the first circuit on a ledger of 0.3.0 or earlier. Each later ceremony takes the next number.
 pub const CIRCUIT_VERSION: u8 = 1;
 /// The `circuit_version` of a new ledger's account circuit.
 pub const ACCOUNT_CIRCUIT_VERSION: u8 = 2;

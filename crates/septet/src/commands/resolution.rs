@@ -131,7 +131,7 @@ pub enum Proposal {
         #[arg(long)]
         circuit_version: u8,
         /// The circuit that gets parameters. The account and sweep circuits need rule version 4
-        #[arg(long, default_value = "payment")]
+        #[arg(long, default_value = "account")]
         circuit: CircuitName,
     },
     /// Reject all later payments that use a circuit version. It cannot be added again

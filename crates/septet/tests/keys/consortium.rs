@@ -4,7 +4,7 @@ use crate::common::{self, EXECUTABLE, Resources, retry_until_ok};
 use anyhow::Context;
 use futures::future::join_all;
 use septet_api::{ApiClient, ClientOptions};
-use septet_bench::simulator::{PaymentDrafter, Roots, TEST_PARAMETERS};
+use septet_bench::simulator::{PaymentDrafter, ProvingCircuit, Roots, TEST_PARAMETERS};
 use septet_console::ConsoleClient;
 use septet_console::model::{OfficerRole, OrderFile, OrderRequest};
 use septet_crypto::{AccountId, Amount, BankId, EscrowPlaintext, OrderId, QUORUM};
@@ -71,8 +71,11 @@ impl Consortium {
     }
 
     pub async fn commit_payments(&self, count: usize) -> Vec<(CommitCertificate, EscrowPlaintext)> {
-        let checkpoint =
-            retry_until_ok(async || self.client.send_query(&GetStatus).await).await.certified_checkpoint.checkpoint;
+        let (checkpoint, parameters) = retry_until_ok(async || {
+            let checkpoint = self.client.send_query(&GetStatus).await?.certified_checkpoint.checkpoint;
+            anyhow::Ok((checkpoint, self.client.get_parameters(&checkpoint.parameters_hash).await?))
+        })
+        .await;
         let roots = Roots { anchor: checkpoint.anchor, freeze_root: checkpoint.freeze_root };
         let generate_plaintext = |_| {
             let [sender, recipient] = rand::random::<[u64; 2]>().map(|value| AccountId(value.into()));
@@ -80,10 +83,13 @@ impl Consortium {
         };
         let plaintexts: Vec<_> = (0..count).map(generate_plaintext).collect();
         let drafts = self.drafter.draft_payments(&plaintexts, &mut rand::rng());
-        let payments = self.drafter.complete_drafts(drafts.iter().map(|draft| (draft, roots)));
+        let month = parameters.find_month_key(checkpoint.anchor.time_ms).map(|(month, key)| (month, *key));
+        let circuit = ProvingCircuit { version: septet_proof::ACCOUNT_CIRCUIT_VERSION, month };
+        let payments = self.drafter.complete_operations(&circuit, drafts.iter().map(|draft| (draft, roots)));
         let certificates = join_all(payments.iter().map(async |payment| {
-            let certificate = retry_until_ok(async || self.client.submit_payment(payment).await).await;
-            certificate.verify(&self.devnet.banks[0].committees, &payment.body.compute_hash()).unwrap();
+            let certificate =
+                retry_until_ok(async || self.client.submit_operation(payment, std::time::Duration::ZERO).await).await;
+            certificate.verify(&self.devnet.banks[0].committees, &payment.get_operation().compute_hash()).unwrap();
             certificate
         }));
         certificates.await.into_iter().zip(plaintexts).collect()

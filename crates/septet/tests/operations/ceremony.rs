@@ -147,27 +147,27 @@ async fn replaces_a_circuit_while_two_banks_cheat_in_each_ceremony() {
     let consortium = create_consortium();
     let path = consortium.get_path();
     let (mut directories, _cluster) = consortium.start_banks([1, 2, 3, 4, 5, 6, 7]).await;
-    let skipped_version = approve_proposal(path, "ceremony --circuit-version 3", "skipped.json");
+    let skipped_version = approve_proposal(path, "ceremony --circuit-version 4", "skipped.json");
     assert_fails(path, &skipped_version, "is not the one that follows");
-    run_successfully(path, &approve_proposal(path, "ceremony --circuit-version 2", "superseded.json"));
-    open_small_ceremony(path, &directories, 3);
-    assert_fails(path, "ceremony run --circuit-version 2 --directory 1", "closed this ceremony before it was complete");
-    assert_fails(path, "ceremony run --circuit-version 4 --directory 1", "no ceremony for circuit version 4");
+    run_successfully(path, &approve_proposal(path, "ceremony --circuit-version 3", "superseded.json"));
+    open_small_ceremony(path, &directories, 4);
+    assert_fails(path, "ceremony run --circuit-version 3 --directory 1", "closed this ceremony before it was complete");
+    assert_fails(path, "ceremony run --circuit-version 5 --directory 1", "no ceremony for circuit version 5");
     assert_fails(path, "ceremony run --directory 1", "this software lacks the circuit");
     modify_json(&path.join("skipped.json"), |file| {
         file["resolution"]["content"]["action"]["circuit_hash"] = json!(create_small_circuit().hash);
     });
     assert_fails(path, "resolution approve skipped.json --directory 6", "this software lacks the circuit");
 
-    let expected_transcript = run_with_cheating_banks(&directories, 3);
-    let retirement = approve_proposal(path, "circuit-retirement --circuit-version 3", "retirement.json");
+    let expected_transcript = run_with_cheating_banks(&directories, 4);
+    let retirement = approve_proposal(path, "circuit-retirement --circuit-version 4", "retirement.json");
     assert_fails(path, &retirement, "is the only accepted circuit");
     // The other participants learn this change from the ledger, and the late one below needs the old key.
     directories[0] = replace_console_key(path, 1);
-    open_small_ceremony(path, &directories, 4);
-    run_with_cheating_banks(&directories, 4);
+    open_small_ceremony(path, &directories, 5);
+    run_with_cheating_banks(&directories, 5);
     let cutoff = run_successfully(path, &retirement)["sequence"].clone();
-    wait_for_status(path, "/retired", json!({ "3": cutoff }));
+    wait_for_status(path, "/retired", json!({ "4": cutoff }));
 
     // Banks 2 and 5 have installed nothing, so their workers download the key.
     let circuits = run_successfully(path, "audit ledger --directory 2")["circuits"].clone();
@@ -175,9 +175,9 @@ async fn replaces_a_circuit_while_two_banks_cheat_in_each_ceremony() {
     let hash: Digest = serde_json::from_value(circuits["accepted"][0]["proving_key_hash"].clone()).unwrap();
     let expected_key = fs::read(directories[0].get_proving_key_path(&hash)).unwrap();
     wait_until(|| fs::read(directories[4].get_proving_key_path(&hash)).is_ok_and(|key| key == expected_key));
-    let late_result = thread::scope(|scope| scope.spawn(|| run_honest_participant(&directories[1], 3)).join().unwrap());
+    let late_result = thread::scope(|scope| scope.spawn(|| run_honest_participant(&directories[1], 4)).join().unwrap());
     assert!(late_result.unwrap().0 == expected_transcript);
-    assert_fails(path, "ceremony verify 2/parameters/ceremony-3.transcript", "this software lacks the circuit");
+    assert_fails(path, "ceremony verify 2/parameters/ceremony-4.transcript", "this software lacks the circuit");
 }
 
 #[tokio::test]
@@ -219,17 +219,17 @@ async fn follows_the_ceremony_after_its_console_key_is_replaced() {
         run_successfully(path, &approve_proposal(path, &proposal, &format!("ceremony-{version}.json")));
         wait_for_status(path, "/open_ceremony/circuit_version", json!(version));
     };
-    open_ceremony(2);
+    open_ceremony(3);
     // Bank 1 has the first turn and never takes it, so bank 7 only reads.
     let log_path = path.join("ceremony.log");
     let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_septet"));
-    command.args("ceremony run --circuit-version 2 --turn-timeout-s 3600 --directory 7".split(' '));
+    command.args("ceremony run --circuit-version 3 --turn-timeout-s 3600 --directory 7".split(' '));
     command.current_dir(path).env("TMPDIR", path);
     let mut child = command.stderr(fs::File::create(&log_path).unwrap()).kill_on_drop(true).spawn().unwrap();
     let read_log = || fs::read_to_string(&log_path).unwrap();
     wait_until(|| read_log().contains("Reading the ceremony"));
     replace_console_key(path, 7);
-    open_ceremony(3);
+    open_ceremony(4);
     tokio::time::timeout(CEREMONY_TIMEOUT, child.wait()).await.unwrap().unwrap();
     assert!(read_log().contains("closed this ceremony before it was complete"), "{}", read_log());
 }
@@ -267,8 +267,7 @@ async fn settles_a_payment_after_a_ceremony_with_two_silent_banks() {
         participants.map(|participant| participant.join().unwrap())
     });
     let mut expected = run("ceremony verify 1/parameters/ceremony-3.transcript");
-    let earlier =
-        ["ceremony", "ceremony-2"].map(|name| run(&format!("ceremony verify 1/parameters/{name}.transcript")));
+    let earlier = ["ceremony-2"].map(|name| run(&format!("ceremony verify 1/parameters/{name}.transcript")));
     expected["earlier_ceremonies"] = json!(earlier);
     assert!(results.iter().all(|result| *result == expected), "{results:?}");
     assert_eq!(expected["cheating_banks"], json!([]));

@@ -122,8 +122,8 @@ fn names_an_occupied_port_and_damaged_parameters() {
     let mut genesis: Value = serde_json::from_slice(&fs::read(bank_path.join("genesis.json")).unwrap()).unwrap();
     let verifying_key = &mut genesis["test_network"]["circuits"][0]["verifying_key"];
     let mut digits = verifying_key.as_str().unwrap().as_bytes().to_vec();
-    // The encoding is a version byte, then alpha, beta (G1), beta, gamma (G2), delta (G1) and delta (G2).
-    let (gamma_offset, delta_offset) = (1 + 96 + 96 + 192, 1 + 96 + 96 + 192 + 192 + 96);
+    // The encoding is a format byte and the circuit's hash, then alpha, beta (G1), beta, gamma (G2), delta (G1) and delta (G2).
+    let (gamma_offset, delta_offset) = (33 + 96 + 96 + 192, 33 + 96 + 96 + 192 + 192 + 96);
     digits.copy_within(2 * delta_offset..2 * (delta_offset + 192), 2 * gamma_offset);
     *verifying_key = String::from_utf8(digits).unwrap().into();
     fs::write(bank_path.join("genesis.json"), genesis.to_string()).unwrap();

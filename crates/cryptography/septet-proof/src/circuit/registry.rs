@@ -1,7 +1,7 @@
 //! The constraint systems that this software can prove.
 
 use super::ConstraintSystem;
-use crate::{ACCOUNT_CIRCUIT_VERSION, CIRCUIT_VERSION, SWEEP_CIRCUIT_VERSION};
+use crate::{ACCOUNT_CIRCUIT_VERSION, SWEEP_CIRCUIT_VERSION};
 use septet_crypto::Digest;
 
 /// One constraint system. Its keys give the number of public inputs, so a verifier does not need it.
@@ -19,7 +19,7 @@ pub struct Circuit {
 pub struct UnsupportedCircuit(pub Digest);
 
 impl Circuit {
-    /// The circuit of every ledger's first ceremony.
+    /// The circuit with which the ledgers of 0.3.0 and earlier started. No wallet of this software proves it.
     pub const FIRST: Self = Self {
         hash: Digest(*b"\x92\x5a\x3c\x77\xc4\xc9\xe0\x11\x7a\x5c\x5f\x4f\x4e\x08\xc1\x3c\x0c\x1b\xd2\x13\x7f\x81\xf9\x04\xf2\x2e\xd7\x96\x7e\xd6\xf4\x14"),
         synthesize_system: ConstraintSystem::synthesize,
@@ -37,11 +37,8 @@ impl Circuit {
     /// Every circuit that a ledger can accept, oldest first. A correction is a new element, and changes no earlier one.
     pub const SUPPORTED: &[Self] = &[Self::FIRST, Self::ACCOUNT, Self::SWEEP];
     /// The circuits with which a new ledger starts, each with its `circuit_version`.
-    pub const INITIAL: &[(u8, Self)] = &[
-        (CIRCUIT_VERSION, Self::FIRST),
-        (ACCOUNT_CIRCUIT_VERSION, Self::ACCOUNT),
-        (SWEEP_CIRCUIT_VERSION, Self::SWEEP),
-    ];
+    pub const INITIAL: &[(u8, Self)] =
+        &[(ACCOUNT_CIRCUIT_VERSION, Self::ACCOUNT), (SWEEP_CIRCUIT_VERSION, Self::SWEEP)];
 
     /// Returns the supported circuit with `hash`.
     pub fn find_supported(hash: &Digest) -> Result<&'static Self, UnsupportedCircuit> {

@@ -14,7 +14,11 @@ pub use fault_log::FaultLog;
 pub use local::{LocalBanks, LocalOptions};
 pub use services::{LocalServices, create_services};
 
-use crate::{base_state::BaseState, simulator::TEST_PARAMETERS, workload::Workload};
+use crate::{
+    base_state::BaseState,
+    simulator::{PARAMETERS_WITH_FIRST_CIRCUIT, TEST_PARAMETERS},
+    workload::Workload,
+};
 use anyhow::Result;
 use septet_config::BankLayout;
 use septet_crypto::BankId;
@@ -40,11 +44,13 @@ pub fn create_network(
     if let Some(policy) = &workload.archive {
         layouts.iter_mut().for_each(|layout| layout.config.archive.retention_seconds = policy.retention_seconds);
     }
+    let is_current = workload.get_first_rule_version() >= RuleVersion::V4;
+    let parameters = if is_current { &TEST_PARAMETERS } else { &PARAMETERS_WITH_FIRST_CIRCUIT };
     let options = DevnetOptions {
         seed: Some(workload.seed),
         has_wallet_tls: workload.wallets.is_some(),
         // A ledger of earlier rules gets its directory once it has activated version 4.
-        service_base_port: (workload.get_first_rule_version() >= RuleVersion::V4).then_some(service_base_port),
+        service_base_port: is_current.then_some(service_base_port),
         map_address: Box::new(map_address),
         edit_genesis: Box::new(|genesis| {
             genesis.network_name = "Septet benchmark".into();
@@ -52,7 +58,7 @@ pub fn create_network(
             genesis.anchor_lifetime_ms = ANCHOR_LIFETIME_MS;
             genesis.test_network.as_mut().expect("the options have parameters").base_state = Some(base.digest);
         }),
-        ..DevnetOptions::new(layouts.clone(), &TEST_PARAMETERS)
+        ..DevnetOptions::new(layouts.clone(), parameters)
     };
     let devnet = Devnet::create(path, options)?;
     if let Some(base_directory) = &base.directory {

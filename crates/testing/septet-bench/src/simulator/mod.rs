@@ -33,7 +33,12 @@ static TRAPDOOR: LazyLock<Trapdoor> = LazyLock::new(|| Trapdoor::generate(&mut d
 pub static TEST_PARAMETERS: LazyLock<TestParameters> =
     LazyLock::new(|| TestParameters::from_keys(Circuit::INITIAL, generate_proving_key));
 
-/// The key of the first circuit in [`TEST_PARAMETERS`].
+/// [`TEST_PARAMETERS`] and the first circuit, for a ledger that starts before rule version 4.
+pub static PARAMETERS_WITH_FIRST_CIRCUIT: LazyLock<TestParameters> = LazyLock::new(|| {
+    TestParameters::from_keys(&[&[(CIRCUIT_VERSION, Circuit::FIRST)], Circuit::INITIAL].concat(), generate_proving_key)
+});
+
+/// The key of the first circuit.
 pub static PROVING_KEY: LazyLock<ProvingKey> = LazyLock::new(|| generate_proving_key(Circuit::FIRST, CIRCUIT_VERSION));
 
 /// Returns the parameters for which the simulator of `circuit` proves under `circuit_version`, a factor of their delta.

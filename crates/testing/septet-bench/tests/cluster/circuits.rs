@@ -82,7 +82,7 @@ async fn replaces_the_circuit_while_two_banks_are_down() {
     };
     tokio::join!(Box::pin(run.execute()), replace_circuit).0.unwrap();
 
-    wait_for_versions(&run, &BANKS, &[1, 3, NEW_VERSION]).await;
+    wait_for_versions(&run, &BANKS, &[3, NEW_VERSION]).await;
     run.generator.view.wait_for_other_circuit(OLD_VERSION).await;
     let repetition = run.generator.complete_draft(&drafts[0]);
     let mut conflicting_draft = run.generator.draft_payment(1, 3, Amount(4));
@@ -141,7 +141,7 @@ async fn runs_a_ceremony_under_load_while_one_bank_cheats_and_one_is_silent() {
     tokio::join!(Box::pin(run.execute()), run_ceremony).0.unwrap();
 
     commit_action(&run, RETIREMENT).await;
-    wait_for_versions(&run, &BANKS, &[1, 3, NEW_VERSION]).await;
+    wait_for_versions(&run, &BANKS, &[3, NEW_VERSION]).await;
     pay_with_real_wallets(&run).await;
     run.check_history().await;
 }

@@ -165,7 +165,7 @@ fn starts_a_backup_only_if_no_other_bank_has_the_payment() {
             let submit_payment = |index: usize| {
                 let worker = cluster.find_worker(ProcessId::Worker(BANKS[4 + index], 0)).unwrap();
                 let payment = payment.clone();
-                async move { worker.submit_with_hold(payment.into(), Duration::from_millis(60 * index as u64)).await }
+                async move { worker.submit_with_hold(payment, Duration::from_millis(60 * index as u64)).await }
             };
             let start_time = cluster.context.current();
             let certificates = futures::future::try_join_all((first_index..3).map(submit_payment)).await?;
