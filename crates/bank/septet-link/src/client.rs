@@ -18,10 +18,10 @@ use septet_crypto::{PublicKey, SigningKey};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
-    Environment, LinkError, PeerAddress, Protocol, ResponseLimit, Watched,
+    Environment, LinkError, PeerAddress, Priority, Protocol, ResponseLimit, TransferProgress, Watched,
     connection::{MAX_SILENCE_TIMEOUT, MIN_SILENCE_TIMEOUT, ReadSettings, SilenceError, run_connection},
     convert_public_key, encode_message,
-    frame::{MAX_RECORD_SIZE, Message, MessageKind, Reassembler},
+    frame::{Fragment, MAX_RECORD_SIZE, Message, MessageKind, Reassembler},
     handshake::{HANDSHAKE_TIMEOUT, Handshake, LINK_VERSION, create_handshake, format_namespace},
     outbox::{ByteBudget, Outbox},
     resolution::AddressCache,
@@ -40,11 +40,15 @@ const MAX_DOUBLING_COUNT: u32 = 6;
 const RECONNECT_DELAY: Duration = Duration::from_millis(50);
 /// A warning follows this many consecutive failed handshakes. A restart or a change of keys causes fewer.
 const LOGGED_REFUSAL_COUNT: u64 = 25;
+/// A transfer that is slower than this counts as stalled, so that a faulty server cannot keep a call open forever.
+const MIN_BYTES_PER_S: f64 = 8_192.0;
 
 /// A request that is encoded once and can be sent to several servers. Cloning does not copy the bytes.
 pub struct EncodedRequest<P> {
     payload: Bytes,
+    priority: Priority,
     response_limit: ResponseLimit,
+    observers: Vec<TransferProgress>,
     protocol: PhantomData<P>,
 }
 
@@ -53,15 +57,35 @@ impl<P: Protocol> EncodedRequest<P> {
     pub fn new(request: &P::Request) -> Result<Self, LinkError> {
         Ok(Self {
             payload: encode_message::<P>(request)?,
+            priority: P::get_priority(request),
             response_limit: P::get_response_limit(request),
+            observers: Vec::new(),
             protocol: PhantomData,
         })
+    }
+
+    /// Replaces the priority that the protocol gives the request.
+    pub fn with_priority(self, priority: Priority) -> Self {
+        Self { priority, ..self }
+    }
+
+    /// Returns a copy whose calls also count their bytes in `progress`, unless they are [`Priority::Urgent`].
+    pub fn report_to(&self, progress: TransferProgress) -> Self {
+        let mut request = self.clone();
+        request.observers.push(progress);
+        request
     }
 }
 
 impl<P> Clone for EncodedRequest<P> {
     fn clone(&self) -> Self {
-        Self { payload: self.payload.clone(), response_limit: self.response_limit.clone(), protocol: PhantomData }
+        Self {
+            payload: self.payload.clone(),
+            priority: self.priority,
+            response_limit: self.response_limit.clone(),
+            observers: self.observers.clone(),
+            protocol: PhantomData,
+        }
     }
 }
 
@@ -123,6 +147,9 @@ impl<P: Protocol> Client<P> {
 
     /// Sends `request` and waits at most `timeout` for the response.
     ///
+    /// Below [`Priority::Urgent`], `timeout` starts again while the request, the response or an earlier call of the same
+    /// priority crosses the link. Such a call stops sending, at both ends, when it times out or its future is dropped.
+    ///
     /// Fails immediately while disconnected, except that it waits for the outcome of the first connection attempt.
     /// At the protocol's limit of calls or bytes in flight, it waits for capacity within `timeout`.
     pub async fn call(&self, request: P::Request, timeout: Duration) -> Result<P::Response, LinkError> {
@@ -133,30 +160,44 @@ impl<P: Protocol> Client<P> {
 
     /// Like [`Client::call`], for a request that is already encoded.
     pub async fn call_encoded(&self, request: EncodedRequest<P>, timeout: Duration) -> Result<P::Response, LinkError> {
+        let EncodedRequest { payload, priority, response_limit, mut observers, .. } = request;
+        let progress = (priority != Priority::Urgent).then(TransferProgress::default);
+        observers.extend(progress.clone());
         let exchange = async {
-            self.inner
-                .status
-                .wait_for_first_attempt()
-                .await?
-                .exchange_messages(request.payload, (self.inner.get_time)())
-                .await
+            let session = self.inner.status.wait_for_first_attempt().await?;
+            session.exchange_messages(payload, priority, observers, (self.inner.get_time)()).await
         };
         let response = tokio::select! {
             biased;
             response = exchange => response.ok_or_else(|| LinkError::Disconnected(self.inner.address.into()))?,
-            () = (self.inner.sleep)(timeout) => return Err(LinkError::Timeout(timeout)),
+            () = self.wait_until_stalled(progress, timeout) => return Err(LinkError::Timeout(timeout)),
         };
         match response.kind {
-            MessageKind::Payload if !request.response_limit.accepts(&response.payload) => Err(LinkError::Malformed(
-                format!("a response of {} bytes does not fit its request", response.payload.len()),
-            )),
+            MessageKind::Payload if !response_limit.accepts(&response.payload) => Err(LinkError::Malformed(format!(
+                "a response of {} bytes does not fit its request",
+                response.payload.len()
+            ))),
             MessageKind::Payload => {
                 borsh::from_slice(&response.payload).map_err(|error| LinkError::Malformed(error.to_string()))
             }
-            MessageKind::Notification => Err(LinkError::Malformed("the response is a notification".into())),
+            kind @ (MessageKind::Notification | MessageKind::Cancellation | MessageKind::Acknowledgement) => {
+                Err(LinkError::Malformed(format!("the response has kind {kind:?}")))
+            }
             MessageKind::Overloaded => Err(LinkError::Overloaded),
             MessageKind::MalformedRequest => Err(LinkError::Malformed("the server cannot decode the request".into())),
             MessageKind::ResponseTooLarge => Err(LinkError::MessageTooLarge { limit: P::MAX_MESSAGE_SIZE }),
+        }
+    }
+
+    async fn wait_until_stalled(&self, progress: Option<TransferProgress>, timeout: Duration) {
+        let mut previous_count = 0;
+        loop {
+            (self.inner.sleep)(timeout).await;
+            let byte_count = progress.as_ref().map_or(0, TransferProgress::count_bytes);
+            if (byte_count - previous_count) as f64 <= MIN_BYTES_PER_S * timeout.as_secs_f64() {
+                return;
+            }
+            previous_count = byte_count;
         }
     }
 
@@ -173,15 +214,20 @@ impl<P: Protocol> Client<P> {
             return Err(LinkError::Disconnected(self.inner.address.into()));
         };
         let reservation = session.byte_budget.try_reserve(request.payload.len()).ok_or(LinkError::Overloaded)?;
-        session
-            .outbox
-            .push(Message { kind: MessageKind::Notification, call_id: 0, payload: request.payload }, reservation);
+        let EncodedRequest { payload, priority, .. } = request;
+        session.outbox.push(Message { kind: MessageKind::Notification, priority, call_id: 0, payload }, reservation);
         Ok(())
     }
 
     /// Returns whether a connection is established.
     pub fn is_connected(&self) -> bool {
         matches!(*self.inner.status.0.lock(), Status::Connected(_))
+    }
+
+    /// Returns whether a request of `priority` waits because the link is too slow.
+    pub fn has_backlog(&self, priority: Priority) -> bool {
+        let now = (self.inner.get_time)();
+        matches!(&*self.inner.status.0.lock(), Status::Connected(session) if session.outbox.has_backlog(priority, now))
     }
 
     /// Returns how long the server has sent no response since a call, or `None` if there is no connection.
@@ -244,7 +290,13 @@ struct PendingCalls {
     response_count: u64,
     /// The time of the first call after the last response.
     unanswered_since: Option<SystemTime>,
-    responders: BTreeMap<u64, oneshot::Sender<Message>>,
+    by_id: BTreeMap<u64, PendingCall>,
+}
+
+struct PendingCall {
+    responder: oneshot::Sender<Message>,
+    priority: Priority,
+    observers: Vec<TransferProgress>,
 }
 
 /// Unregisters a call that completes, times out or is cancelled.
@@ -255,7 +307,14 @@ struct CallGuard<'a> {
 
 impl Drop for CallGuard<'_> {
     fn drop(&mut self) {
-        self.session.calls.lock().responders.remove(&self.call_id);
+        let (Self { session, call_id }, call) = (&*self, self.session.calls.lock().by_id.remove(&self.call_id));
+        if let Some(PendingCall { priority, .. }) = call
+            && priority != Priority::Urgent
+            && !session.outbox.remove_message(priority, *call_id)
+            && let Some(reservation) = session.byte_budget.try_reserve(0)
+        {
+            session.outbox.push(Message::create_empty(MessageKind::Cancellation, priority, *call_id), reservation);
+        }
     }
 }
 
@@ -270,16 +329,23 @@ impl Session {
     }
 
     /// Sends `payload` and returns the response, or `None` if the session closes first.
-    async fn exchange_messages(&self, payload: Bytes, now: SystemTime) -> Option<Message> {
+    async fn exchange_messages(
+        &self,
+        payload: Bytes,
+        priority: Priority,
+        observers: Vec<TransferProgress>,
+        now: SystemTime,
+    ) -> Option<Message> {
         let _permit = self.call_permits.acquire().await.ok()?;
         let reservation = self.byte_budget.reserve(payload.len()).await?;
         let (responder, response) = oneshot::channel();
-        let guard = self.register_call(responder, now)?;
-        self.outbox.push(Message { kind: MessageKind::Payload, call_id: guard.call_id, payload }, reservation);
+        let guard = self.register_call(PendingCall { responder, priority, observers }, now)?;
+        self.outbox
+            .push(Message { kind: MessageKind::Payload, priority, call_id: guard.call_id, payload }, reservation);
         response.await.ok()
     }
 
-    fn register_call(&self, responder: oneshot::Sender<Message>, now: SystemTime) -> Option<CallGuard<'_>> {
+    fn register_call(&self, call: PendingCall, now: SystemTime) -> Option<CallGuard<'_>> {
         let mut calls = self.calls.lock();
         if self.call_permits.is_closed() {
             return None;
@@ -287,15 +353,25 @@ impl Session {
         let call_id = calls.next_call_id;
         calls.next_call_id += 1;
         calls.unanswered_since.get_or_insert(now);
-        calls.responders.insert(call_id, responder);
+        calls.by_id.insert(call_id, call);
         Some(CallGuard { session: self, call_id })
+    }
+
+    /// Counts `fragment` for its call, and for the later calls of its priority, which wait behind it.
+    fn record_fragment(&self, fragment: &Fragment) {
+        let calls = self.calls.lock();
+        for (call_id, call) in calls.by_id.range(fragment.call_id..) {
+            if call.priority == fragment.priority {
+                call.observers.iter().for_each(|item| item.add_fragment(fragment, *call_id == fragment.call_id));
+            }
+        }
     }
 
     /// Returns `false` if the server has sent more responses than there were calls.
     fn deliver_response(&self, response: Message) -> bool {
         let mut calls = self.calls.lock();
-        if let Some(responder) = calls.responders.remove(&response.call_id) {
-            let _ = responder.send(response);
+        if let Some(call) = calls.by_id.remove(&response.call_id) {
+            let _ = call.responder.send(response);
         }
         calls.response_count += 1;
         calls.unanswered_since = None;
@@ -305,7 +381,7 @@ impl Session {
     fn close(&self) {
         self.call_permits.close();
         self.byte_budget.close();
-        self.calls.lock().responders.clear();
+        self.calls.lock().by_id.clear();
     }
 }
 
@@ -339,7 +415,10 @@ impl Dialer {
             let stable_time = context.current() + 2 * silence_timeout;
             let reassembler = Reassembler::new(P::MAX_MESSAGE_SIZE, ByteBudget::new(P::MAX_BYTES_IN_FLIGHT));
             let settings = ReadSettings { silence_timeout, reassembler, rate_limiter: None };
-            let error = run_connection::<P>(&context, connection, &session.outbox, settings, deliver_response).await;
+            let record_fragment = |fragment: &Fragment| session.record_fragment(fragment);
+            let error =
+                run_connection::<P>(&context, connection, &session.outbox, settings, deliver_response, record_fragment)
+                    .await;
             // An early timeout can mean that the link is too slow for one record, so the next connection gets longer.
             silence_timeout = if error.is::<SilenceError>() && context.current() < stable_time {
                 MAX_SILENCE_TIMEOUT.min(2 * silence_timeout)

@@ -7,9 +7,9 @@ use commonware_stream::{Receiver, Sender};
 
 use crate::{
     Protocol,
-    frame::{Message, Reassembler},
+    frame::{Arrival, Fragment, Message, MessageKind, Reassembler},
     limits::CallerLimits,
-    outbox::Outbox,
+    outbox::{Outbox, Write},
     pacing::RateLimiter,
     run_with_timeout,
 };
@@ -37,18 +37,20 @@ pub(crate) struct ReadSettings<'a> {
 
 /// Exchanges messages until the connection fails, and returns the cause.
 ///
-/// `handle_message` returns whether an honest peer could have sent the message.
+/// `handle_message` returns whether an honest peer could have sent the message. `record_fragment` sees the records
+/// under flow control in both directions.
 pub(crate) async fn run_connection<P: Protocol>(
     clock: &impl Clock,
     (sender, receiver): (impl Sender, impl Receiver),
     outbox: &Outbox,
     settings: ReadSettings<'_>,
     handle_message: impl FnMut(Message) -> bool,
+    record_fragment: impl Fn(&Fragment),
 ) -> anyhow::Error {
     let Err(error) = tokio::select! {
         biased;
-        result = write_records::<P>(clock, sender, outbox) => result,
-        result = read_records(clock, receiver, settings, handle_message) => result,
+        result = write_records::<P>(clock, sender, outbox, &record_fragment) => result,
+        result = read_records(clock, receiver, outbox, settings, handle_message, &record_fragment) => result,
     };
     error
 }
@@ -57,11 +59,14 @@ async fn write_records<P: Protocol>(
     clock: &impl Clock,
     mut sender: impl Sender,
     outbox: &Outbox,
+    record_fragment: impl Fn(&Fragment),
 ) -> anyhow::Result<std::convert::Infallible> {
     let sent_bytes = metrics::counter!("septet_link_sent_bytes_total", "protocol" => P::NAME);
     loop {
-        let records = run_with_timeout(clock, HEARTBEAT_INTERVAL, outbox.wait_for_records()).await;
-        let records = records.unwrap_or_else(|| vec![IoBufs::default()]);
+        let write = run_with_timeout(clock, HEARTBEAT_INTERVAL, outbox.wait_for_write(clock)).await;
+        let Write { records, fragments } =
+            write.unwrap_or_else(|| Write { records: vec![IoBufs::default()], fragments: Vec::new() });
+        fragments.iter().for_each(&record_fragment);
         sent_bytes.increment(records.iter().map(|record| record.len() as u64).sum());
         sender.send_many(records).await?;
     }
@@ -70,20 +75,34 @@ async fn write_records<P: Protocol>(
 async fn read_records(
     clock: &impl Clock,
     mut receiver: impl Receiver,
+    outbox: &Outbox,
     ReadSettings { silence_timeout, mut reassembler, rate_limiter }: ReadSettings<'_>,
     mut handle_message: impl FnMut(Message) -> bool,
+    record_fragment: impl Fn(&Fragment),
 ) -> anyhow::Result<std::convert::Infallible> {
     let unsolicited_limiter = RateLimiter::new(UNSOLICITED_LIMITS);
     loop {
         let record =
             run_with_timeout(clock, silence_timeout, receiver.recv()).await.ok_or(SilenceError(silence_timeout))??;
-        if let Some(rate_limiter) = rate_limiter {
-            rate_limiter.charge_record(clock, record.len()).await;
+        let record_size = record.len();
+        let Arrival { fragment, message } = reassembler.push_record(record.coalesce().into())?;
+        // Each valid acknowledgement follows a record of this end, so its rate needs no limit.
+        if let Some(Message { kind: MessageKind::Acknowledgement, priority, call_id: byte_count, .. }) = message {
+            let is_valid = outbox.acknowledge_bytes(priority, byte_count, clock.current());
+            anyhow::ensure!(is_valid, "the peer acknowledged {byte_count} bytes, at which no new record ends");
+            continue;
         }
-        if record.is_empty() {
+        if let Some(rate_limiter) = rate_limiter {
+            rate_limiter.charge_record(clock, record_size).await;
+        }
+        if record_size == 0 {
             unsolicited_limiter.charge_record(clock, 0).await;
         }
-        if let Some(message) = reassembler.push_record(record.coalesce().into())? {
+        if let Some(fragment) = fragment {
+            outbox.record_arrival(&fragment);
+            record_fragment(&fragment);
+        }
+        if let Some(message) = message {
             let size = message.payload.len();
             if !handle_message(message) {
                 unsolicited_limiter.charge_record(clock, size).await;
@@ -101,8 +120,8 @@ mod tests {
 
     use super::*;
     use crate::{
-        Client,
-        frame::{MAX_RECORD_SIZE, MessageKind},
+        Client, Priority,
+        frame::MAX_RECORD_SIZE,
         handshake::{create_handshake, format_namespace},
     };
 
@@ -201,8 +220,8 @@ mod tests {
 
     #[test]
     fn limits_rate_of_unsolicited_records_from_a_server() {
-        let response = Message { kind: MessageKind::Overloaded, call_id: 0, payload: Default::default() };
-        for record in [IoBufs::default(), response.encode_record(0)] {
+        let response = Message::create_empty(MessageKind::Overloaded, Priority::Urgent, 0);
+        for record in [IoBufs::default(), response.encode_record(0..0)] {
             assert_eq!(measure_reading(vec![record; 2_500]).as_secs(), 2);
         }
     }

@@ -2,7 +2,8 @@
 //!
 //! A [`Client`] keeps one connection to one server and multiplexes concurrent calls over it. Both ends authenticate
 //! with Ed25519 keys. A call is delivered at most once, and concurrent calls are not ordered: a small message
-//! overtakes a large one. After any error the handler may or may not have run, so requests should be idempotent.
+//! overtakes a large one, and a higher [`Priority`] a lower one. After any error the handler may or may not have run,
+//! so requests should be idempotent.
 
 mod client;
 mod connection;
@@ -17,11 +18,14 @@ mod hedge;
 mod limits;
 mod outbox;
 mod pacing;
+mod priority;
 mod public_list;
 mod resolution;
 mod runtime;
 mod server;
+mod stall;
 mod watched;
+mod window;
 
 use std::{net::SocketAddr, time::Duration};
 
@@ -29,14 +33,16 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use client::{Client, EncodedRequest};
 pub use disk::{add_disk_context, get_available_bytes};
 pub use handshake::{convert_public_key, convert_signing_key};
-pub use hedge::find_first_success;
+pub use hedge::{TransferProgress, find_first_success, find_first_success_with_retries};
 pub use limits::{AllowedCaller, CallerLimits, ResponseLimit};
 pub use pacing::ReadLimiter;
+pub use priority::Priority;
 pub use public_list::{PublicList, offer_public_items, wait_for_public_item};
 pub use resolution::{inherit_resolved_hosts, list_resolved_hosts};
 pub use runtime::{Environment, TokioContext, run_blocking, run_process, run_with_timeout, run_without_signals};
 pub use septet_address::PeerAddress;
 pub use server::{ConnectedCallers, Server, serve, serve_with_public_list};
+pub use stall::{StallTimer, list_threads_in_disk_wait};
 pub use watched::Watched;
 
 /// The messages and limits of one server role.
@@ -55,6 +61,11 @@ pub trait Protocol: Send + Sync + 'static {
     /// Message from the server to the client.
     type Response: BorshSerialize + BorshDeserialize + Send + 'static;
 
+    /// Returns the priority of `request` and of its response.
+    fn get_priority(_request: &Self::Request) -> Priority {
+        Priority::Urgent
+    }
+
     /// Returns the responses to `request` that a client decodes.
     fn get_response_limit(_request: &Self::Request) -> ResponseLimit {
         ResponseLimit::from_size(Self::MAX_MESSAGE_SIZE)
@@ -67,7 +78,7 @@ pub enum LinkError {
     /// There is no connection, or it was lost before the response arrived.
     #[error("not connected to {0}")]
     Disconnected(Box<PeerAddress>),
-    /// The response did not arrive within the timeout.
+    /// The call made no progress within the timeout.
     #[error("no response within {0:?}")]
     Timeout(Duration),
     /// The limit of calls or bytes in flight is reached.

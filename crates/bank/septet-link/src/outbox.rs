@@ -1,14 +1,18 @@
-//! The outgoing queue of one connection.
+//! The outgoing queues of one connection.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::SystemTime};
 
-use commonware_runtime::IoBufs;
+use commonware_runtime::{Clock, IoBufs};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
-use crate::frame::{MAX_FRAGMENT_SIZE, Message};
+use crate::{
+    Priority,
+    frame::{Fragment, MAX_FRAGMENT_SIZE, Message, MessageKind, is_flow_controlled},
+    window::{ACKNOWLEDGEMENT_THRESHOLD, Window},
+};
 
-/// Bytes that each of the two queues contributes to one socket write, so that neither starves the other.
+/// The most bytes that each queue contributes to one socket write.
 const WRITE_QUANTUM: usize = 128 << 10;
 /// Bytes charged per message in addition to its payload, which bounds the number of empty messages.
 const MESSAGE_OVERHEAD: usize = 128;
@@ -39,51 +43,162 @@ impl ByteBudget {
 struct QueuedMessage {
     message: Message,
     offset: usize,
-    _reservation: OwnedSemaphorePermit,
+    reservation: OwnedSemaphorePermit,
 }
 
-/// Messages that wait to be written. Single-record messages have their own queue, so bulk transfers do not delay them.
+/// The messages of one priority that do not bypass it, and the bytes of that priority that the peer has sent.
+struct Lane {
+    queue: VecDeque<QueuedMessage>,
+    window: Option<Window>,
+    received_count: u64,
+    acknowledged_count: u64,
+}
+
+impl Lane {
+    fn get_fragment_size(&self) -> Option<usize> {
+        self.window.as_ref().map_or(Some(MAX_FRAGMENT_SIZE), Window::get_fragment_size)
+    }
+
+    fn is_acknowledgement_due(&self) -> bool {
+        self.received_count >= self.acknowledged_count + ACKNOWLEDGEMENT_THRESHOLD as u64
+    }
+}
+
+struct Queues {
+    /// The single-record messages without flow control, which are written first.
+    immediate: VecDeque<QueuedMessage>,
+    lanes: [Lane; Priority::ALL.len()],
+}
+
+/// The records of one socket write, and those of them that are under flow control.
 #[derive(Default)]
+pub(crate) struct Write {
+    pub records: Vec<IoBufs>,
+    pub fragments: Vec<Fragment>,
+}
+
+/// Messages that wait to be written, by priority.
 pub(crate) struct Outbox {
-    queues: Mutex<[VecDeque<QueuedMessage>; 2]>,
-    message_queued: Notify,
+    queues: Mutex<Queues>,
+    changed: Notify,
+}
+
+impl Default for Outbox {
+    fn default() -> Self {
+        let lanes = Priority::ALL.map(|priority| Lane {
+            queue: VecDeque::new(),
+            window: priority.create_window(),
+            received_count: 0,
+            acknowledged_count: 0,
+        });
+        Self { queues: Mutex::new(Queues { immediate: VecDeque::new(), lanes }), changed: Notify::new() }
+    }
 }
 
 impl Outbox {
     /// Queues `message` and holds `reservation` until its last fragment is taken.
     pub fn push(&self, message: Message, reservation: OwnedSemaphorePermit) {
-        let queue_index = usize::from(message.payload.len() > MAX_FRAGMENT_SIZE);
-        self.queues.lock()[queue_index].push_back(QueuedMessage { message, offset: 0, _reservation: reservation });
-        self.message_queued.notify_one();
+        let (priority, size) = (message.priority, message.payload.len());
+        let queues = &mut *self.queues.lock();
+        let is_immediate = size <= MAX_FRAGMENT_SIZE && !is_flow_controlled(priority, size);
+        let queue = if is_immediate { &mut queues.immediate } else { &mut queues.lanes[priority as usize].queue };
+        queue.push_back(QueuedMessage { message, offset: 0, reservation });
+        self.changed.notify_one();
     }
 
-    /// Waits for a message and returns the records of one socket write. Cancellation loses no record.
-    pub async fn wait_for_records(&self) -> Vec<IoBufs> {
-        loop {
-            let records = self.take_records();
-            if !records.is_empty() {
-                return records;
-            }
-            self.message_queued.notified().await;
+    /// Removes the message of `call_id` from the queue of `priority`, and returns whether it was there.
+    ///
+    /// If it has been written in part, the peer is told to discard that part.
+    pub fn remove_message(&self, priority: Priority, call_id: u64) -> bool {
+        let queues = &mut *self.queues.lock();
+        let queue = &mut queues.lanes[priority as usize].queue;
+        let has_id = |queued: &QueuedMessage| {
+            queued.message.call_id == call_id && queued.message.kind != MessageKind::Notification
+        };
+        let Some(queued) = queue.iter().position(has_id).and_then(|index| queue.remove(index)) else { return false };
+        if queued.offset > 0 {
+            let message = Message::create_empty(MessageKind::Cancellation, priority, call_id);
+            queues.immediate.push_back(QueuedMessage { message, offset: 0, reservation: queued.reservation });
+            self.changed.notify_one();
+        }
+        true
+    }
+
+    /// Returns whether a message of `priority` waits, either for its window or in a queue below the process.
+    pub fn has_backlog(&self, priority: Priority, now: SystemTime) -> bool {
+        let lane = &self.queues.lock().lanes[priority as usize];
+        (!lane.queue.is_empty() && lane.get_fragment_size().is_none())
+            || lane.window.as_ref().is_some_and(|window| window.is_overdue(now))
+    }
+
+    /// Counts a `fragment` of the peer, for the next acknowledgement.
+    pub fn record_arrival(&self, fragment: &Fragment) {
+        let lane = &mut self.queues.lock().lanes[fragment.priority as usize];
+        lane.received_count += fragment.size as u64;
+        if lane.is_acknowledgement_due() {
+            self.changed.notify_one();
         }
     }
 
-    fn take_records(&self) -> Vec<IoBufs> {
-        let mut records = Vec::new();
-        for queue in self.queues.lock().iter_mut() {
+    /// Applies the peer's acknowledgement of `byte_count` bytes in total, and returns whether it is valid.
+    pub fn acknowledge_bytes(&self, priority: Priority, byte_count: u64, now: SystemTime) -> bool {
+        let lane = &mut self.queues.lock().lanes[priority as usize];
+        if !lane.queue.is_empty() {
+            self.changed.notify_one();
+        }
+        lane.window.as_mut().is_some_and(|window| window.acknowledge_bytes(byte_count, now))
+    }
+
+    /// Waits until a record may be written, and returns one socket write. Cancellation loses no record.
+    pub async fn wait_for_write(&self, clock: &impl Clock) -> Write {
+        loop {
+            let write = self.take_write(clock);
+            if !write.records.is_empty() {
+                return write;
+            }
+            self.changed.notified().await;
+        }
+    }
+
+    fn take_write(&self, clock: &impl Clock) -> Write {
+        let (mut write, queues) = (Write::default(), &mut *self.queues.lock());
+        for (priority, lane) in Priority::ALL.into_iter().zip(&mut queues.lanes) {
+            if lane.is_acknowledgement_due() {
+                lane.acknowledged_count = lane.received_count;
+                let message = Message::create_empty(MessageKind::Acknowledgement, priority, lane.received_count);
+                write.records.push(message.encode_record(0..0));
+            }
+        }
+        let mut byte_count = 0;
+        while byte_count < WRITE_QUANTUM
+            && let Some(QueuedMessage { message, .. }) = queues.immediate.pop_front()
+        {
+            byte_count += message.payload.len() + MESSAGE_OVERHEAD;
+            write.records.push(message.encode_record(0..message.payload.len()));
+        }
+        // A cancellation must precede the next fragment of its lane.
+        let has_cancellation = queues.immediate.iter().any(|queued| queued.message.kind == MessageKind::Cancellation);
+        for lane in queues.lanes.iter_mut().filter(|lane| lane.window.is_none() || !has_cancellation) {
             let mut byte_count = 0;
             while byte_count < WRITE_QUANTUM
-                && let Some(queued) = queue.front_mut()
+                && let Some(max_size) = lane.get_fragment_size()
+                && let Some(QueuedMessage { message, offset, .. }) = lane.queue.front_mut()
             {
-                let record = queued.message.encode_record(queued.offset);
-                byte_count += record.len();
-                records.push(record);
-                queued.offset += MAX_FRAGMENT_SIZE;
-                if queued.offset >= queued.message.payload.len() {
-                    queue.pop_front();
+                let size = max_size.min(message.payload.len() - *offset);
+                write.records.push(message.encode_record(*offset..*offset + size));
+                byte_count += size;
+                *offset += size;
+                let remaining_size = message.payload.len() - *offset;
+                if let Some(window) = &mut lane.window {
+                    window.record_fragment(size, clock.current());
+                    let Message { priority, call_id, .. } = *message;
+                    write.fragments.push(Fragment { priority, call_id, size, remaining_size });
+                }
+                if remaining_size == 0 {
+                    lane.queue.pop_front();
                 }
             }
         }
-        records
+        write
     }
 }

@@ -3,11 +3,11 @@
 use std::{future::Future, path::Path, time::Duration};
 
 use anyhow::Context as _;
-use commonware_runtime::{Clock, Metrics, Network, Resolver, Runner as _, Spawner, Storage};
+use commonware_runtime::{Clock, Metrics, Network, Resolver, Runner as _, Spawner, Storage, Supervisor as _};
 use rand_core::CryptoRng;
 use tokio::signal::unix::{SignalKind, signal};
 
-use crate::add_disk_context;
+use crate::{add_disk_context, stall::start_watchdog};
 
 /// The production [`Environment`]. Plain tokio calls also work inside its tasks.
 pub type TokioContext = commonware_runtime::tokio::Context;
@@ -56,6 +56,7 @@ where
     Fut: Future<Output = anyhow::Result<()>>,
 {
     run_without_signals(storage_directory, thread_count, |context| async move {
+        start_watchdog(context.child("watchdog")).context("cannot start the watchdog thread")?;
         let mut terminate = signal(SignalKind::terminate()).context("cannot install the SIGTERM handler")?;
         let mut interrupt = signal(SignalKind::interrupt()).context("cannot install the SIGINT handler")?;
         let signal_name = tokio::select! {

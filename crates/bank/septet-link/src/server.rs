@@ -1,7 +1,7 @@
 //! The serving end of a link.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     future::Future,
     net::SocketAddr,
     sync::{Arc, OnceLock},
@@ -19,7 +19,7 @@ use septet_crypto::{PublicKey, SigningKey};
 use tokio::sync::{Semaphore, oneshot};
 
 use crate::{
-    AllowedCaller, Environment, LinkError, Protocol,
+    AllowedCaller, Environment, LinkError, Priority, Protocol,
     connection::{MAX_SILENCE_TIMEOUT, ReadSettings, run_connection},
     convert_public_key, encode_message,
     frame::{MAX_RECORD_SIZE, Message, MessageKind, Reassembler},
@@ -157,14 +157,24 @@ impl Caller {
     }
 
     /// Queues a response or a refusal. A caller that does not read its responses gets refusals, and then nothing.
-    fn queue_response(&self, outbox: &Outbox, call_id: u64, response: Result<Bytes, MessageKind>) {
+    fn queue_response(&self, outbox: &Outbox, priority: Priority, call_id: u64, response: Result<Bytes, MessageKind>) {
         let (kind, payload) = response.map_or_else(|kind| (kind, Bytes::new()), |bytes| (MessageKind::Payload, bytes));
         match self.response_budget.try_reserve(payload.len()) {
-            Some(reservation) => outbox.push(Message { kind, call_id, payload }, reservation),
-            None if kind == MessageKind::Payload => self.queue_response(outbox, call_id, Err(MessageKind::Overloaded)),
+            Some(reservation) => outbox.push(Message { kind, priority, call_id, payload }, reservation),
+            None if kind == MessageKind::Payload => {
+                self.queue_response(outbox, priority, call_id, Err(MessageKind::Overloaded));
+            }
             None => {}
         }
     }
+}
+
+/// The responses of one connection.
+#[derive(Default)]
+struct Responses {
+    outbox: Outbox,
+    /// The calls below [`Priority::Urgent`] whose handlers are running, unless they are cancelled.
+    awaited_call_ids: Mutex<BTreeSet<u64>>,
 }
 
 type Handler<P> =
@@ -243,12 +253,19 @@ impl<P: Protocol> Service<P> {
         };
         let caller = &self.callers[&key];
         let _permit = caller.connection_permits.try_acquire().context("the caller has too many connections")?;
-        let outbox = Arc::new(Outbox::default());
-        let start_call = |request| {
-            self.start_call(&context, caller, &outbox, request);
+        let responses = Arc::new(Responses::default());
+        let handle_message = |message: Message| {
+            if message.kind != MessageKind::Cancellation {
+                self.start_call(&context, caller, &responses, message);
+            } else if message.priority != Priority::Urgent
+                && !responses.awaited_call_ids.lock().remove(&message.call_id)
+            {
+                responses.outbox.remove_message(message.priority, message.call_id);
+            }
             true
         };
-        Err(run_connection::<P>(&context, (sender, receiver), &outbox, caller.create_read_settings::<P>(), start_call)
+        let settings = caller.create_read_settings::<P>();
+        Err(run_connection::<P>(&context, (sender, receiver), &responses.outbox, settings, handle_message, |_| ())
             .await)
     }
 
@@ -256,25 +273,32 @@ impl<P: Protocol> Service<P> {
         self: &Arc<Self>,
         context: &impl Environment,
         caller: &Arc<Caller>,
-        outbox: &Arc<Outbox>,
+        responses: &Arc<Responses>,
         request: Message,
     ) {
-        let Message { kind, call_id, payload } = request;
+        let Message { kind, priority, call_id, payload } = request;
         let expects_response = kind != MessageKind::Notification;
         let call_permit = caller.call_permits.clone().try_acquire_owned().ok();
         let Some(permits) = call_permit.zip(caller.request_budget.try_reserve(payload.len())) else {
             metrics::counter!("septet_link_refused_calls_total", "protocol" => P::NAME).increment(1);
             if expects_response {
-                caller.queue_response(outbox, call_id, Err(MessageKind::Overloaded));
+                caller.queue_response(&responses.outbox, priority, call_id, Err(MessageKind::Overloaded));
             }
             return;
         };
-        let (service, caller, outbox) = (self.clone(), caller.clone(), Arc::downgrade(outbox));
+        let is_cancellable = expects_response && priority != Priority::Urgent;
+        if is_cancellable {
+            responses.awaited_call_ids.lock().insert(call_id);
+        }
+        let (service, caller, responses) = (self.clone(), caller.clone(), Arc::downgrade(responses));
         let mut call = Box::pin(async move {
             let response = service.answer_request(caller.key, payload).await;
             drop(permits);
-            if expects_response && let Some(outbox) = outbox.upgrade() {
-                caller.queue_response(&outbox, call_id, response);
+            if expects_response && let Some(responses) = responses.upgrade() {
+                let mut awaited_call_ids = responses.awaited_call_ids.lock();
+                if !is_cancellable || awaited_call_ids.remove(&call_id) {
+                    caller.queue_response(&responses.outbox, priority, call_id, response);
+                }
             }
         });
         // Most notifications complete without waiting, and a task would cost more than they do.

@@ -4,7 +4,7 @@ use std::{
     io,
     net::SocketAddr,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicUsize, Ordering},
     },
     time::Duration,
@@ -16,9 +16,9 @@ use commonware_stream::{SakeCups, Upgrader as _, cups, sake};
 use futures::future::join_all;
 use septet_crypto::SigningKey;
 use septet_link::{
-    AllowedCaller, CallerLimits, Client, LinkError, PeerAddress, Protocol, PublicList, ResponseLimit, Server,
-    convert_public_key, convert_signing_key, offer_public_items, run_with_timeout, serve, serve_with_public_list,
-    wait_for_public_item,
+    AllowedCaller, CallerLimits, Client, EncodedRequest, LinkError, PeerAddress, Priority, Protocol, PublicList,
+    ResponseLimit, Server, TransferProgress, convert_public_key, convert_signing_key, offer_public_items,
+    run_with_timeout, serve, serve_with_public_list, wait_for_public_item,
 };
 
 const TIMEOUT: Duration = Duration::from_secs(60);
@@ -215,6 +215,77 @@ fn limits_rate_and_request_size_of_one_key() {
             futures::join!(measure_calls(1, 100, 10_000), measure_calls(1, 100, 10_000), measure_calls(2, 20, 0));
         assert_eq!(durations_s, (Ok(3), Ok(3), Ok(0)));
         assert_eq!(measure_calls(2, 1, 100_000).await, Err(LinkError::Disconnected(Box::new(get_address().into()))));
+    });
+}
+
+/// Returns a client of a server that reads 100 kB per second, and the sizes of the requests that it has received.
+async fn connect_to_slow_server(context: &Context) -> (Client<Echo>, Arc<Mutex<Vec<usize>>>) {
+    let limits = CallerLimits { max_request_size: 4 << 20, bytes_per_s: 100_000, records_per_s: 10_000 };
+    let (caller, sizes) = (AllowedCaller { key: create_key(1).get_public_key(), limits: Some(limits) }, Arc::default());
+    let handler = {
+        let sizes = Arc::<Mutex<Vec<usize>>>::clone(&sizes);
+        move |_, (_, bytes): (u64, Vec<u8>)| {
+            sizes.lock().unwrap().push(bytes.len());
+            async { Vec::new() }
+        }
+    };
+    serve::<Echo, _>(context.child("server"), get_address(), create_key(0), [caller], handler).await.unwrap();
+    (create_client(context, 1, 0), sizes)
+}
+
+fn encode_transfer(size: usize, priority: Priority) -> EncodedRequest<Echo> {
+    EncodedRequest::new(&(0, vec![0; size])).unwrap().with_priority(priority)
+}
+
+#[test]
+fn completes_slow_transfers_and_lets_an_urgent_call_overtake_them() {
+    deterministic::Runner::default().start(|context| async move {
+        let (client, sizes) = connect_to_slow_server(&context).await;
+        let transfer = |size| client.call_encoded(encode_transfer(size, Priority::Normal), Duration::from_secs(2));
+        let urgent_call = async {
+            context.sleep(Duration::from_secs(5)).await;
+            assert!(client.has_backlog(Priority::Normal));
+            client.call((0, vec![0; 1_000]), Duration::from_millis(300)).await
+        };
+        let results = futures::join!(transfer(1_000_000), transfer(500_000), urgent_call);
+        assert_eq!(results, (Ok(Vec::new()), Ok(Vec::new()), Ok(Vec::new())));
+        assert_eq!(*sizes.lock().unwrap(), [1_000, 1_000_000, 500_000]);
+    });
+}
+
+#[test]
+fn stops_sending_a_cancelled_request() {
+    deterministic::Runner::default().start(|context| async move {
+        let (client, sizes) = connect_to_slow_server(&context).await;
+        let transfer = |size| client.call_encoded(encode_transfer(size, Priority::CatchUp), TIMEOUT);
+        let transfers = futures::future::join(transfer(1_000_000), transfer(1_000));
+        assert!(run_with_timeout(&context, Duration::from_secs(1), transfers).await.is_none());
+        assert_eq!(run_with_timeout(&context, Duration::from_secs(2), transfer(50_000)).await, Some(Ok(Vec::new())));
+        assert_eq!(*sizes.lock().unwrap(), [50_000]);
+    });
+}
+
+#[test]
+fn stops_sending_a_cancelled_response() {
+    deterministic::Runner::default().start(|context| async move {
+        let handler = |_, (size, _): (u64, Vec<u8>)| async move { vec![0; size as usize] };
+        let callers = [create_key(1).get_public_key()];
+        serve::<Echo, _>(context.child("server"), get_address(), create_key(0), callers, handler).await.unwrap();
+        let client = create_client(&context, 1, 0);
+        let download = |size, progress| {
+            let request = EncodedRequest::new(&(size, Vec::new())).unwrap().with_priority(Priority::CatchUp);
+            client.call_encoded(request.report_to(progress), TIMEOUT)
+        };
+        let [first, second] = [(); 2].map(|()| TransferProgress::default());
+        let first_bytes = async {
+            while first.count_bytes() == 0 {
+                context.sleep(Duration::from_millis(1)).await;
+            }
+        };
+        futures::future::select(Box::pin(download(4_000_000, first.clone())), Box::pin(first_bytes)).await;
+        assert_eq!(download(100_000, second.clone()).await.unwrap().len(), 100_000);
+        // The count includes the bytes behind which the call has waited.
+        assert!(second.count_bytes() < 1_000_000, "{} bytes", second.count_bytes());
     });
 }
 

@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey, Signature, SigningKey, hash_value};
 use septet_ledger::{Order, TargetLabel};
 
-use septet_link::Protocol;
+use septet_link::{Priority, Protocol};
 
 /// A console answers [`ConsoleRequest::ReadFeed`] within this time even if it has no new statement.
 pub const FEED_POLL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -28,6 +28,14 @@ impl Protocol for ConsoleProtocol {
     const MAX_CALLS_IN_FLIGHT: usize = 48;
     type Request = ConsoleRequest;
     type Response = ConsoleResponse;
+
+    /// A large document must not delay the approvals of other orders.
+    fn get_priority(request: &ConsoleRequest) -> Priority {
+        match request {
+            ConsoleRequest::GetProposal(_) | ConsoleRequest::GetDocument(_) => Priority::Normal,
+            _ => Priority::Urgent,
+        }
+    }
 }
 
 /// A request to a console.

@@ -56,6 +56,8 @@ impl Protocol for ValidatorProtocol {
             | Request::GetStatus
             | Request::GetTime
             | Request::GetLogReport
+            | Request::ReportBacklog
+            | Request::GetBlockTime(_)
             | Request::WaitForOrders { .. }
             | Request::GetCertifiedCheckpoint => ResponseLimit::from_size(ResponseLimit::UNCONDITIONAL_SIZE),
             Request::GetStoreReport { .. } => ResponseLimit::from_size(1 << 16),
@@ -138,6 +140,10 @@ pub enum Request {
     GetTime,
     /// The own bank: the state of the consensus log.
     GetLogReport,
+    /// The own bank's workers: batches wait for the links to other banks. Repeat it while that lasts.
+    ReportBacklog,
+    /// Validators: the time of the certified block at this height.
+    GetBlockTime(Height),
 }
 
 /// A validator's response.
@@ -172,6 +178,8 @@ pub enum Response {
     Time(u64),
     /// Answers [`Request::GetLogReport`].
     LogReport(LogReport),
+    /// Answers [`Request::GetBlockTime`], in Unix milliseconds; `None` if the validator cannot serve that block.
+    BlockTime(Option<u64>),
 }
 
 /// The state of a running validator's consensus log.
@@ -291,6 +299,11 @@ impl ValidatorClient {
     /// Sends [`Request::SubmitBatches`] without waiting for a response.
     pub fn submit_batches(&self, certificates: Vec<BatchCertificate>) -> Result<(), LinkError> {
         self.0.send(Request::SubmitBatches(certificates))
+    }
+
+    /// Sends [`Request::ReportBacklog`] without waiting for a response.
+    pub fn report_backlog(&self) -> Result<(), LinkError> {
+        self.0.send(Request::ReportBacklog)
     }
 
     /// Sends `request` without waiting for a response.

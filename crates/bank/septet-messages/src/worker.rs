@@ -4,13 +4,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, Signature, encoding::deserialize_bounded_list};
 use septet_ledger::{
     CommitCertificate, Operation, Rejection,
-    batch::{Batch, BatchError, BatchHeader, MAX_BATCH_BYTES},
+    batch::{Batch, BatchError, BatchHeader, BatchKind, MAX_BATCH_BYTES},
 };
 
 pub use super::packed_batch::{PackedBatch, PackedBodies};
 use super::proving_key::ProvingKeyPart;
 pub use super::worker_pool::{SubmitError, WorkerPool, select_worker_index};
-use septet_link::{CallerLimits, Protocol};
+use septet_link::{CallerLimits, Priority, Protocol};
 
 /// A message with more digests of batches than this is malformed.
 pub const MAX_DIGEST_COUNT: usize = 64;
@@ -33,6 +33,15 @@ impl Protocol for WorkerProtocol {
 
     type Request = WorkerRequest;
     type Response = WorkerResponse;
+
+    fn get_priority(request: &WorkerRequest) -> Priority {
+        match request {
+            WorkerRequest::StoreBatch(batch) if batch.header.kind == BatchKind::Payments => Priority::Normal,
+            WorkerRequest::GetBodies(_) | WorkerRequest::GetBatch(_) => Priority::Normal,
+            WorkerRequest::GetProvingKeyPart { .. } => Priority::CatchUp,
+            _ => Priority::Urgent,
+        }
+    }
 }
 
 /// A request to a worker. Every request is idempotent.

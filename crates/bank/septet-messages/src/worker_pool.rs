@@ -10,7 +10,7 @@ use septet_ledger::{
 };
 
 use super::worker::{PackedBodies, WorkerProtocol, WorkerRequest, WorkerResponse};
-use septet_link::{Client, EncodedRequest, Environment, PeerAddress, find_first_success};
+use septet_link::{Client, EncodedRequest, Environment, PeerAddress, Priority, find_first_success};
 
 /// Exceeds the time for which a worker holds any request. The link detects a dead worker much sooner.
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
@@ -66,7 +66,7 @@ impl WorkerPool {
 
     /// Returns the first response that `accept_response` converts, or `None` if no worker gives one.
     ///
-    /// `digest` selects the first worker. The next is called when a call fails or has lasted `hedge_delay`.
+    /// `digest` selects the first worker. The next is called when a call fails or makes no progress for `hedge_delay`.
     pub async fn call_any_worker<T>(
         &self,
         digest: &Digest,
@@ -74,13 +74,19 @@ impl WorkerPool {
         hedge_delay: Duration,
         accept_response: impl Fn(WorkerResponse) -> Option<T>,
     ) -> Option<T> {
-        let (skipped, preferred) = self.clients.split_at(select_worker_index(digest, self.clients.len()));
-        let (accept_response, mut attempts) = (&accept_response, Vec::with_capacity(self.clients.len()));
-        for client in preferred.iter().chain(skipped) {
-            attempts
-                .push(async move { accept_response(client.call_encoded(request.clone(), CALL_TIMEOUT).await.ok()?) });
-        }
-        find_first_success(attempts, || (self.sleep)(hedge_delay)).await
+        let first_index = select_worker_index(digest, self.clients.len());
+        let accept_response = &accept_response;
+        let call_worker = move |index: usize, progress| async move {
+            accept_response(self.clients[index].call_encoded(request.report_to(progress), CALL_TIMEOUT).await.ok()?)
+        };
+        let indexes = (first_index..self.clients.len()).chain(0..first_index);
+        find_first_success(indexes, call_worker, || (self.sleep)(hedge_delay)).await
+    }
+
+    /// Returns whether batches of payments wait because the link to a worker is too slow, or `None` if none is connected.
+    pub fn has_backlog(&self) -> Option<bool> {
+        let connected_clients = self.clients.iter().filter(|client| client.is_connected());
+        connected_clients.map(|client| client.has_backlog(Priority::Normal)).max()
     }
 
     /// Returns the bodies of each batch of `headers` from the caller's own bank, whose worker checks their digests.

@@ -252,11 +252,14 @@ async fn run_tasks<E: Environment>(
 
 /// Prunes old blocks and publishes the validator's health.
 async fn run_maintenance<E: Environment>(service: Arc<LinkService<E>>) -> Result<Infallible> {
-    let mut stall_detector = progress::StallDetector::default();
+    let mut stall_timer = septet_link::StallTimer::default();
     loop {
         service.orderer.prune_blocks();
         let status = service.get_status();
-        let is_stalled = stall_detector.check_height(status.certified_height, MAINTENANCE_INTERVAL);
+        if let Some(duration) = stall_timer.record_value(Some(status.certified_height), MAINTENANCE_INTERVAL) {
+            service.log_stall(&status, duration);
+        }
+        let is_stalled = stall_timer.get_duration() > Duration::from_millis(septet_messages::validator::MAX_LAG_MS);
         septet_config::set_ready(status.is_ready && !is_stalled);
         metrics::gauge!("septet_finalized_height").set(status.finalized_height.0 as f64);
         metrics::gauge!("septet_executed_height").set(status.executed_height.0 as f64);

@@ -13,14 +13,28 @@ use commonware_runtime::Clock;
 use futures::{Stream, StreamExt as _};
 use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS, QUORUM};
 use septet_ledger::{
-    CertificateError, CertifiedCheckpoint, CommitteeEpoch, CommitteeSource as _, CurrentCommittee, view::QueryResult,
+    CertificateError, CertifiedCheckpoint, CommitteeEpoch, CommitteeSource as _, CurrentCommittee,
+    view::{Query, QueryResult},
 };
-use septet_link::{Client, Environment, Watched, find_first_success};
+use septet_link::{
+    Client, EncodedRequest, Environment, Priority, TransferProgress, Watched, find_first_success_with_retries,
+};
 use septet_messages::validator::{MAX_REQUEST_ITEMS, PeerMessage, Request, Response, ValidatorProtocol};
 
 use super::{Hooks, ValidatorConfig, timers::get_elapsed_time};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A vote can wait for missing blocks, and then few are missing.
+pub const MAX_URGENT_BLOCK_COUNT: u64 = 8;
+
+/// Which peers [`Peers::find_response`] asks, and when.
+pub struct Search<'a> {
+    /// Another peer is asked after each failure, and after this time without progress.
+    pub hedge_delay: Duration,
+    /// While other peers are silent, one that has failed is asked again after this many delays.
+    pub retry_tick_count: Option<u64>,
+    pub excluded_banks: &'a [BankId],
+}
 
 pub struct Peers {
     clients: Vec<(BankId, Client<ValidatorProtocol>)>,
@@ -137,30 +151,38 @@ impl Peers {
         }
     }
 
-    /// Returns the response of `bank` to `request`, or `None` after an error or `timeout`.
-    pub async fn call_peer(&self, bank: BankId, request: Request, timeout: Duration) -> Option<Response> {
-        self.clients.iter().find(|(peer, _)| *peer == bank)?.1.call(request, timeout).await.ok()
+    /// Returns the response of `bank` to `request`, or `None` after an error or `timeout` without progress.
+    pub async fn call_peer(
+        &self,
+        bank: BankId,
+        request: &Request,
+        timeout: Duration,
+        progress: TransferProgress,
+    ) -> Option<Response> {
+        let (_, client) = self.clients.iter().find(|(peer, _)| *peer == bank)?;
+        let encoded = EncodedRequest::new(request).ok()?.with_priority(select_priority(request));
+        client.call_encoded(encoded.report_to(progress), timeout).await.ok()
     }
 
     /// Returns the first response to `request` that `accept_response` accepts, or `None` if no peer gives one.
     ///
-    /// Another peer is asked after each failure and each `hedge_delay`. Successive calls start at different peers.
+    /// Successive calls start at different peers.
     pub async fn find_response<T>(
         &self,
         clock: &impl Clock,
         request: Request,
-        hedge_delay: Duration,
+        Search { hedge_delay, retry_tick_count, excluded_banks }: Search<'_>,
         accept_response: impl Fn(BankId, Response) -> Option<T>,
     ) -> Option<T> {
-        let (request, accept_response, mut attempts) = (&request, &accept_response, Vec::new());
-        for (bank, client) in &self.clients {
-            attempts.push(async move {
-                let response = client.call(request.clone(), CALL_TIMEOUT).await.ok();
-                accept_response(*bank, response.filter(|response| self.is_relevant(response))?)
-            });
-        }
-        attempts.rotate_left(self.hedged_call_count.fetch_add(1, Ordering::Relaxed) % self.clients.len());
-        find_first_success(attempts, || clock.sleep(hedge_delay)).await
+        let (request, accept_response) = (&request, &accept_response);
+        let ask_peer = move |bank, progress| async move {
+            let response = self.call_peer(bank, request, CALL_TIMEOUT, progress).await;
+            accept_response(bank, response.filter(|response| self.is_relevant(response))?)
+        };
+        let mut banks = Vec::from_iter(self.clients.iter().map(|(bank, _)| *bank));
+        banks.rotate_left(self.hedged_call_count.fetch_add(1, Ordering::Relaxed) % self.clients.len());
+        banks.retain(|bank| !excluded_banks.contains(bank));
+        find_first_success_with_retries(banks, ask_peer, || clock.sleep(hedge_delay), retry_tick_count).await
     }
 
     /// Sends `request` to every peer, again `interval` after each response or failure, and yields the responses.
@@ -177,7 +199,9 @@ impl Peers {
                     clock.sleep(std::mem::replace(&mut delay, interval)).await;
                     client.wait_until_connected().await;
                     let start_time = clock.current();
-                    let Ok(response) = client.call(request.clone(), CALL_TIMEOUT).await else { continue };
+                    let Some(response) = self.call_peer(*bank, &request, CALL_TIMEOUT, Default::default()).await else {
+                        continue;
+                    };
                     if matches!(request, Request::GetCertifiedCheckpoint) {
                         let round_trip = get_elapsed_time(clock, start_time);
                         self.round_trips.update(|round_trips| round_trips[bank.to_index()] = round_trip);
@@ -190,6 +214,19 @@ impl Peers {
             streams.push(futures::stream::unfold((request.clone(), Duration::ZERO), poll_peer).boxed());
         }
         streams
+    }
+}
+
+/// Returns the priority of `request` between two banks. The same query is urgent inside a bank.
+fn select_priority(request: &Request) -> Priority {
+    match request {
+        Request::Query(query) => match **query {
+            Query::GetBlocks(_) | Query::GetSnapshotPart(_) => Priority::CatchUp,
+            Query::GetEntries(_) | Query::ListBankActions(_) => Priority::Normal,
+            _ => Priority::Urgent,
+        },
+        Request::GetBlocks { count, .. } if *count > MAX_URGENT_BLOCK_COUNT => Priority::Normal,
+        _ => Priority::Urgent,
     }
 }
 

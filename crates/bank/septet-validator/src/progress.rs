@@ -1,7 +1,8 @@
 //! How far this validator has finalized, executed and certified the ledger, and whether it may answer queries.
 
-use std::{ops::Deref, sync::Arc, time::Duration};
+use std::{ops::Deref, sync::Arc};
 
+use septet_crypto::QUORUM;
 use septet_ledger::{CertifiedCheckpoint, Checkpoint, Height};
 use septet_link::Watched;
 use septet_messages::validator::{MAX_LAG_MS, VotingMode};
@@ -67,6 +68,25 @@ impl Progress {
             && peer.checkpoint.time_ms > own.checkpoint.time_ms + MAX_LAG_MS
     }
 
+    /// Returns the earliest stage on the way to the next certificate that has not completed.
+    pub fn describe_wait(&self, connected_peer_count: usize) -> &'static str {
+        if connected_peer_count < QUORUM - 1 {
+            "connections to four other validators"
+        } else if self.mode == VotingMode::Restarting {
+            "the other banks' consent to the restart"
+        } else if self.is_transferring {
+            "a snapshot or blocks from other banks"
+        } else if self.finalized_height > self.executed_height {
+            "the execution of a finalized block, which needs its batches and the disk"
+        } else if self.executed_height > self.get_certified_height() {
+            "five signatures of an executed block"
+        } else if self.mode == VotingMode::Observing {
+            "the other validators' reports of its earlier votes, or a finalized block"
+        } else {
+            "a leader's proposal and five votes for it"
+        }
+    }
+
     fn raise_certified(&mut self, certified: Arc<CertifiedCheckpoint>) {
         if certified.checkpoint.height > self.get_certified_height() {
             self.certified = Some(certified);
@@ -81,22 +101,6 @@ impl Progress {
             && self.nonce_height.is_some_and(|nonce_height| height >= nonce_height)
             && self.finalized_height <= self.executed_height + MAX_READY_LAG_BLOCKS
             && self.get_highest_certified_height() <= height + MAX_READY_LAG_BLOCKS
-    }
-}
-
-/// Detects a ledger that certifies nothing, although this validator may be connected and current.
-#[derive(Default)]
-pub struct StallDetector {
-    certified_height: Height,
-    duration: Duration,
-}
-
-impl StallDetector {
-    /// Records `certified_height`, read `interval` after the previous one, and returns whether the ledger is stalled.
-    pub fn check_height(&mut self, certified_height: Height, interval: Duration) -> bool {
-        let is_unchanged = std::mem::replace(&mut self.certified_height, certified_height) == certified_height;
-        self.duration = if is_unchanged { self.duration + interval } else { Duration::ZERO };
-        self.duration > Duration::from_millis(MAX_LAG_MS)
     }
 }
 
@@ -206,9 +210,17 @@ mod tests {
     }
 
     #[test]
-    fn reports_a_stall_until_the_next_certificate() {
-        let mut detector = StallDetector::default();
-        let results = [1, 1, 1, 2].map(|height| detector.check_height(Height(height), Duration::from_secs(2)));
-        assert_eq!(results, [false, false, true, false]);
+    fn names_the_stage_that_a_stall_waits_for() {
+        let idle = Progress { mode: VotingMode::Voting, ..Progress::default() };
+        let finalized = Progress { finalized_height: Height(1), ..idle.clone() };
+        let executed = Progress { executed_height: Height(1), ..finalized.clone() };
+        for (progress, peer_count, expected) in [
+            (&idle, 3, "connections"),
+            (&idle, 4, "proposal"),
+            (&finalized, 4, "execution"),
+            (&executed, 4, "signatures"),
+        ] {
+            assert!(progress.describe_wait(peer_count).contains(expected), "expected {expected}");
+        }
     }
 }

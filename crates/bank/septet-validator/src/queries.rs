@@ -7,7 +7,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::future::{Either, select};
 use septet_crypto::{BANK_COUNT, BankId};
-use septet_ledger::view::{GetSnapshotPart, Query, QueryError, QueryResult};
+use septet_ledger::view::{Query, QueryError, QueryResult};
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_messages::validator::ORDERS_POLL_TIMEOUT;
 use septet_store::Reader;
@@ -32,8 +32,8 @@ pub(super) struct QueryService<E> {
     scan_permits: Semaphore,
     own_bank_permits: Semaphore,
     peer_permits: [Semaphore; BANK_COUNT],
-    /// A peer's install is served at a low priority, which must not delay its other queries.
-    install_permits: [Semaphore; BANK_COUNT],
+    /// A peer's catch-up is served at a low priority, which must not delay its other queries.
+    catch_up_permits: [Semaphore; BANK_COUNT],
     wallet_archive_permits: Arc<Semaphore>,
     own_bank_archive_permits: Arc<Semaphore>,
     peer_archive_permits: [Arc<Semaphore>; BANK_COUNT],
@@ -50,7 +50,7 @@ impl<E: Environment> QueryService<E> {
             scan_permits: Semaphore::new(2),
             own_bank_permits: Semaphore::new(2),
             peer_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
-            install_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
+            catch_up_permits: [const { Semaphore::const_new(1) }; BANK_COUNT],
             wallet_archive_permits: Semaphore::new(16).into(),
             own_bank_archive_permits: Semaphore::new(4).into(),
             peer_archive_permits: std::array::from_fn(|_| Semaphore::new(1).into()),
@@ -109,13 +109,15 @@ impl<E: Environment> QueryService<E> {
 
     pub async fn answer_peer(&self, bank: BankId, query: Query) -> Answer {
         let index = bank.to_index();
-        if matches!(query, Query::GetSnapshotPart(GetSnapshotPart::Keys { .. } | GetSnapshotPart::BaseChunk { .. })) {
-            let _permit = self.install_permits[index].acquire().await;
-            let reader = self.reader.clone();
-            return run_in_background(&self.context, move || reader.answer(query)).await;
-        }
         let copy = query.clone();
-        match self.read_store(&self.peer_permits[index], |reader| reader.answer(copy)).await {
+        let answer = if matches!(query, Query::GetBlocks(_) | Query::GetSnapshotPart(_)) {
+            let _permit = self.catch_up_permits[index].acquire().await;
+            let reader = self.reader.clone();
+            run_in_background(&self.context, move || reader.answer(copy)).await
+        } else {
+            self.read_store(&self.peer_permits[index], |reader| reader.answer(copy)).await
+        };
+        match answer {
             Err(QueryError::HistoryUnavailable) => {
                 self.answer_from_archive(&self.peer_archive_permits[index], query).await
             }

@@ -1,10 +1,13 @@
 //! Authorizes and answers the requests on the validator's link port.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use septet_crypto::{BankId, PublicKey};
-use septet_ledger::{Role, view::Query};
-use septet_link::{AllowedCaller, Environment, run_with_timeout, serve_with_public_list};
+use septet_ledger::{
+    Role,
+    view::{GetBlocks, Query, QueryResult},
+};
+use septet_link::{AllowedCaller, Environment, list_threads_in_disk_wait, run_with_timeout, serve_with_public_list};
 use septet_messages::validator::{
     LogReport, PeerMessage, RESULTS_POLL_TIMEOUT, Request, Response, ValidatorProtocol, ValidatorStatus, VotingMode,
 };
@@ -70,6 +73,10 @@ impl<E: Environment> LinkService<E> {
                 self.orderer.admit_acknowledgements(bank, acknowledgements);
                 Response::Done
             }
+            Request::ReportBacklog if is_own_bank && role == Role::Worker => {
+                self.orderer.record_link_backlog();
+                Response::Done
+            }
             Request::GetStatus => Response::Status(self.get_status()),
             Request::GetTime if is_own_bank => Response::Time(self.orderer.get_time_ms()),
             Request::GetLogReport if is_own_bank => Response::LogReport(self.create_log_report()),
@@ -108,6 +115,12 @@ impl<E: Environment> LinkService<E> {
             }
             Request::GetBlocks { digest, count } if is_peer => {
                 Response::Blocks(self.orderer.list_blocks(bank, digest, count).await)
+            }
+            Request::GetBlockTime(first_height) if is_peer => {
+                Response::BlockTime(match self.queries.answer_peer(bank, GetBlocks { first_height }.into()).await {
+                    Ok(QueryResult::GetBlocks(chunk)) => chunk.blocks.first().map(|block| block.time_ms),
+                    _ => None,
+                })
             }
             Request::GetCertifiedCheckpoint if is_peer => {
                 // The peers may need a certificate that only this validator knows, in order to serve its blocks.
@@ -158,6 +171,21 @@ impl<E: Environment> LinkService<E> {
         if !relayed_certificates.is_empty() {
             self.orderer.admit_relayed_batches(bank, relayed_certificates).await;
         }
+    }
+
+    /// Logs why no checkpoint has been certified for `duration`.
+    pub fn log_stall(&self, status: &ValidatorStatus, duration: Duration) {
+        let awaited = self.services.progress.read().describe_wait(status.connected_peer_count.into());
+        let (term, view_timeout) = self.orderer.get_term_and_timeout();
+        tracing::warn!(
+            ?duration,
+            ?status,
+            leader = %term.get_leader(),
+            ?view_timeout,
+            connected_banks = ?Vec::from_iter(self.services.peers.list_connected_banks().map(BankId::get)),
+            threads_in_disk_wait = ?list_threads_in_disk_wait(),
+            "no progress: the validator waits for {awaited}"
+        );
     }
 
     pub fn get_status(&self) -> ValidatorStatus {

@@ -5,6 +5,7 @@
 //!
 //! While neither queue is late, a worker admits all payments. Otherwise it limits their number to the recent rate times
 //! a target latency. By Little's law latency then settles at that target, and the bottleneck never runs out of work.
+//! The limit is higher for an older payment, so a full window refuses the youngest first.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +19,15 @@ const RESULT_TARGET_MS: f64 = 1_000.0;
 const RATE_TIME_CONSTANTS_MS: [f64; 2] = [500.0, 4_000.0];
 /// This many payments are admitted whatever the latency, which a slow network or disk can hold above the target.
 const MIN_WINDOW: usize = 1_024;
+/// The same while the links are the bottleneck, where every further payment only lengthens their queue.
+const MIN_BANDWIDTH_WINDOW: usize = 16;
+/// The delay that is late, and the target, while the links are the bottleneck. They keep the batches small, and with them
+/// the time for which the slowest bank holds up a block.
+const BANDWIDTH_LATE_DELAY_MS: u64 = 300;
+const BANDWIDTH_TARGET_MS: f64 = 600.0;
+/// The window grows with a payment's age, by [`MAX_AGE_BONUS`] of its size at this age.
+const MAX_AGE_MS: u64 = 4_000;
+const MAX_AGE_BONUS: f64 = 0.25;
 /// The limit for the payments of a bank that one worker of another bank receives. It is half of their credit.
 const MAX_WINDOW_PER_PEER_WORKER: usize = 48 << 10;
 /// The latency that a worker assumes until it has settled a payment.
@@ -41,9 +51,9 @@ impl Throughput {
         self.updated_at_ms = now_ms;
     }
 
-    fn compute_window(&self, target_ms: f64, now_ms: u64) -> usize {
+    fn compute_window(&self, target_ms: f64, min_window: usize, now_ms: u64) -> usize {
         let get_rate = |index| self.get_count(index, now_ms) / RATE_TIME_CONSTANTS_MS[index];
-        ((get_rate(0).max(get_rate(1)) * target_ms) as usize).max(MIN_WINDOW)
+        ((get_rate(0).max(get_rate(1)) * target_ms) as usize).max(min_window)
     }
 
     fn get_count(&self, index: usize, now_ms: u64) -> f64 {
@@ -59,6 +69,8 @@ pub struct Backlog {
     pub execution_delay_ms: u64,
     /// Whether acknowledgements wait for absent banks. Admitting payments meanwhile queues them in order of age.
     pub awaits_quorum: bool,
+    /// Whether batches have recently waited for the links to a quorum.
+    pub lacks_bandwidth: bool,
 }
 
 #[derive(Default)]
@@ -86,15 +98,22 @@ impl AdmissionWindow {
         }
     }
 
-    /// Returns whether one more payment may join the `in_flight_count` that have no result yet.
-    pub fn has_capacity(&self, in_flight_count: usize, backlog: Backlog, now_ms: u64) -> bool {
+    /// Returns whether a payment of `age_ms` may join the `in_flight_count` that have no result yet.
+    pub fn has_capacity(&self, in_flight_count: usize, age_ms: u64, backlog: Backlog, now_ms: u64) -> bool {
+        let (late_delay_ms, target_ms, min_window) = if backlog.lacks_bandwidth {
+            (BANDWIDTH_LATE_DELAY_MS, BANDWIDTH_TARGET_MS, MIN_BANDWIDTH_WINDOW)
+        } else {
+            (LATE_DELAY_MS, ACKNOWLEDGEMENT_TARGET_MS, MIN_WINDOW)
+        };
+        let age_factor = 1.0 + MAX_AGE_BONUS * age_ms.min(MAX_AGE_MS) as f64 / MAX_AGE_MS as f64;
+        let exceeds = |count: usize, window: usize| count as f64 >= window as f64 * age_factor;
         let is_verification_late = !backlog.awaits_quorum
-            && self.unacknowledged_groups.values().next().is_some_and(|start_ms| start_ms + LATE_DELAY_MS <= now_ms);
+            && self.unacknowledged_groups.values().next().is_some_and(|start_ms| start_ms + late_delay_ms <= now_ms);
         let unacknowledged_count = in_flight_count.saturating_sub(self.acknowledged_count);
         let is_verification_full = is_verification_late
-            && unacknowledged_count >= self.verification.compute_window(ACKNOWLEDGEMENT_TARGET_MS, now_ms);
+            && exceeds(unacknowledged_count, self.verification.compute_window(target_ms, min_window, now_ms));
         let is_execution_full = backlog.execution_delay_ms >= LATE_DELAY_MS
-            && in_flight_count >= self.execution.compute_window(RESULT_TARGET_MS, now_ms);
+            && exceeds(in_flight_count, self.execution.compute_window(RESULT_TARGET_MS, MIN_WINDOW, now_ms));
         in_flight_count < self.max_window && !is_verification_full && !is_execution_full
     }
 
@@ -118,6 +137,12 @@ impl AdmissionWindow {
 
     pub fn count_groups(&self) -> usize {
         self.unacknowledged_groups.len() + self.acknowledged_groups.len()
+    }
+
+    /// Returns the oldest group, and whether it is acknowledged.
+    pub fn find_oldest_group(&self) -> Option<(GroupId, bool)> {
+        let unacknowledged = self.unacknowledged_groups.keys().next().map(|id| (*id, false));
+        unacknowledged.into_iter().chain(self.acknowledged_groups.keys().next().map(|id| (*id, true))).min()
     }
 
     pub fn start_group(&mut self, now_ms: u64) -> GroupId {
@@ -169,7 +194,8 @@ mod tests {
             for _ in 0..offered_per_ms {
                 if window.has_capacity(
                     unverified.len() + unexecuted.len(),
-                    Backlog { execution_delay_ms: delay_ms, awaits_quorum: false },
+                    0,
+                    Backlog { execution_delay_ms: delay_ms, ..Backlog::default() },
                     now_ms,
                 ) {
                     unverified.push_back((window.start_group(now_ms), now_ms));
@@ -206,6 +232,24 @@ mod tests {
             assert!(completed_count > CAPACITY_PER_MS * DURATION_MS as usize * 98 / 100, "{completed_count}");
             assert!(latency_ms as f64 <= 1.05 * RESULT_TARGET_MS, "{latency_ms} ms with {capacities:?}");
         }
+    }
+
+    /// Returns how many payments of `age_ms` fit while one is late and none has been acknowledged.
+    fn measure_late_window(age_ms: u64, backlog: Backlog) -> usize {
+        let mut window = AdmissionWindow::new(1, 1);
+        window.start_group(0);
+        (0..).take_while(|&count| window.has_capacity(count, age_ms, backlog, LATE_DELAY_MS)).count()
+    }
+
+    #[test]
+    fn refuses_younger_payments_first() {
+        let windows = [0, 2_000, 4_000, u64::MAX].map(|age_ms| measure_late_window(age_ms, Backlog::default()));
+        assert_eq!(windows, [1_024, 1_152, 1_280, 1_280]);
+    }
+
+    #[test]
+    fn admits_few_payments_behind_a_slow_link() {
+        assert_eq!(measure_late_window(0, Backlog { lacks_bandwidth: true, ..Backlog::default() }), 16);
     }
 
     #[test]

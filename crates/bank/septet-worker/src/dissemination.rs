@@ -28,9 +28,13 @@ const MAX_BACKDATING_MS: usize = 256;
 /// A second worker repeats the verification, so this exceeds the latency under overload.
 const BATCH_HEDGE_DELAY: Duration = Duration::from_secs(3);
 const BATCH_RETRY_DELAY: Duration = Duration::from_millis(250);
-/// The age at which a batch that is not executed yet is sent to the validators as a certificate.
+/// A batch that is not executed this long after its fifth acknowledgement is sent to the validators as a certificate.
 const FIRST_CERTIFICATE_DELAY: Duration = Duration::from_millis(250);
+/// The same while the links are full, which slows consensus too.
+const SLOW_LINK_CERTIFICATE_DELAY: Duration = Duration::from_secs(1);
 const CERTIFICATE_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The delay between repeats doubles up to this, so that they do not add to the load that has delayed the batch.
+const MAX_CERTIFICATE_RETRY_DELAY: Duration = Duration::from_secs(4);
 
 impl<E: Environment> Worker<E> {
     /// Seals and disseminates a batch. Returns `None` if it expires or its result is missed, so its outcome is unknown.
@@ -90,7 +94,7 @@ impl<E: Environment> Worker<E> {
         let request =
             EncodedRequest::new(&WorkerRequest::StoreBatch(Box::new(PackedBatch::pack(&batch, hints)))).ok()?;
         let batch = Arc::new(batch);
-        let delay = self.context.sleep(FIRST_CERTIFICATE_DELAY);
+
         let request_acknowledgement = async |bank| {
             let signature = if bank == header.origin {
                 self.store_own_batch(digest, &batch).await?
@@ -103,6 +107,11 @@ impl<E: Environment> Worker<E> {
         let mut responses = calls.filter_map(std::future::ready).chain(futures::stream::pending());
         let mut unverified: Vec<_> = responses.by_ref().take(QUORUM).collect().await;
         on_acknowledged();
+        let delay = self.context.sleep(if self.lacks_bandwidth() {
+            SLOW_LINK_CERTIFICATE_DELAY
+        } else {
+            FIRST_CERTIFICATE_DELAY
+        });
         // The validators get the acknowledgements directly, so most batches are executed before this ends.
         unverified.extend(responses.by_ref().take_until(delay).collect::<Vec<_>>().await);
         let is_valid = |(bank, signature): &_| {
@@ -164,11 +173,13 @@ impl<E: Environment> Worker<E> {
 
     /// Validators keep certificates in memory only, so the origin repeats them.
     async fn send_certificate(&self, certificate: BatchCertificate) -> Infallible {
+        let mut delay = CERTIFICATE_RETRY_DELAY;
         loop {
             for validator in &self.validators {
                 let _ = validator.submit_batches(vec![certificate.clone()]);
             }
-            self.context.sleep(CERTIFICATE_RETRY_DELAY).await;
+            self.context.sleep(delay).await;
+            delay = MAX_CERTIFICATE_RETRY_DELAY.min(2 * delay);
         }
     }
 }

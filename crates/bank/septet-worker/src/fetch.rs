@@ -5,15 +5,20 @@ use std::time::Duration;
 use futures::{StreamExt as _, stream::FuturesUnordered};
 use septet_crypto::{BANK_COUNT, BankId, Digest};
 use septet_ledger::batch::BatchHeader;
-use septet_link::{EncodedRequest, Environment, ReadLimiter, find_first_success};
+use septet_link::{
+    EncodedRequest, Environment, Priority, ReadLimiter, TransferProgress, find_first_success_with_retries,
+};
 use septet_messages::worker::{PackedBodies, WorkerPool, WorkerRequest, WorkerResponse};
 
 use super::Worker;
 
 /// A bank that withholds a batch delays its retrieval by this much.
 const HEDGE_DELAY: Duration = Duration::from_millis(50);
-/// A bank that has failed is asked again after this time, even while another one is silent.
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The same while the links are full. The batch is then probably on its way from its origin, which gets this time first.
+const SLOW_LINK_HEDGE_DELAY: Duration = Duration::from_millis(500);
+const ARRIVAL_POLL_INTERVAL: Duration = Duration::from_millis(10);
+/// A bank that has failed is asked again after this many delays without progress, even while another one is silent.
+const RETRY_TICK_COUNT: u64 = 10;
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Limits the bodies that each bank fetches.
@@ -70,34 +75,46 @@ impl<E: Environment> Worker<E> {
         if let Some(bodies) = self.log.read_bodies(&digest).await {
             return Some(bodies);
         }
+        let wait_for_arrival = async {
+            loop {
+                self.context.sleep(ARRIVAL_POLL_INTERVAL).await;
+                if let Some(bodies) = self.log.find_cached_bodies(&digest) {
+                    return bodies;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            bodies = wait_for_arrival => Some(bodies),
+            bodies = self.download_bodies(header, digest) => bodies,
+        }
+    }
+
+    async fn download_bodies(&self, header: &BatchHeader, digest: Digest) -> Option<Vec<u8>> {
+        let lacks_bandwidth = self.lacks_bandwidth();
+        let hedge_delay = if lacks_bandwidth { SLOW_LINK_HEDGE_DELAY } else { HEDGE_DELAY };
+        if lacks_bandwidth {
+            self.context.sleep(hedge_delay).await;
+        }
         metrics::counter!("septet_worker_remote_fetches_total").increment(1);
-        let request = EncodedRequest::new(&WorkerRequest::GetBodies(digest)).ok()?;
+        let request =
+            EncodedRequest::new(&WorkerRequest::GetBodies(digest)).ok()?.with_priority(self.select_fetch_priority());
         let accept_response = |response| match response {
             WorkerResponse::Bodies(bodies) if header.verify_bodies(&bodies) => Some(bodies),
             _ => None,
         };
-        // A slow download must not be started a second time.
-        let locks = [const { tokio::sync::Mutex::const_new(()) }; BANK_COUNT];
-        let (digest, request, locks) = (&digest, &request, &locks);
-        let call_bank = move |bank: BankId| async move {
-            let _guard = locks[bank.to_index()].lock().await;
-            self.workers[bank.to_index()].call_any_worker(digest, request, HEDGE_DELAY, accept_response).await
+        let (digest, request) = (&digest, &request);
+        let call_bank = move |bank: BankId, progress: TransferProgress| async move {
+            let (workers, request) = (&self.workers[bank.to_index()], request.report_to(progress));
+            workers.call_any_worker(digest, &request, hedge_delay, accept_response).await
         };
-        let retry_bank = move |bank| {
-            Box::pin(async move {
-                loop {
-                    self.context.sleep(RETRY_DELAY).await;
-                    if let Some(bodies) = call_bank(bank).await {
-                        return bodies;
-                    }
-                }
-            })
-        };
-        let attempts = list_sources(header, self.config.bank).map(call_bank).collect();
-        tokio::select! {
-            biased;
-            bodies = find_first_success(attempts, || self.context.sleep(HEDGE_DELAY)) => bodies,
-            (bodies, ..) = futures::future::select_all(BankId::ALL.map(retry_bank)) => Some(bodies),
-        }
+        let (sources, start_delay) = (list_sources(header, self.config.bank), || self.context.sleep(hedge_delay));
+        find_first_success_with_retries(sources, call_bank, start_delay, Some(RETRY_TICK_COUNT)).await
+    }
+
+    /// Returns the priority with which this worker downloads bodies.
+    fn select_fetch_priority(&self) -> Priority {
+        let is_current = self.ledger.get_current_view().is_some_and(|view| !view.is_lagging);
+        if is_current { Priority::Normal } else { Priority::CatchUp }
     }
 }

@@ -5,6 +5,7 @@
 
 mod acknowledgements;
 mod admission;
+mod bandwidth;
 mod call_timing;
 mod congestion;
 mod control;
@@ -32,6 +33,7 @@ mod reads;
 mod reception;
 mod replicas;
 mod results;
+mod stalls;
 mod submissions;
 mod validation;
 mod verifier;
@@ -103,6 +105,7 @@ pub struct Worker<E: Environment> {
     evidence: evidence::EvidenceStore<E>,
     peer_payments: parking_lot::Mutex<peer_payments::PeerPayments>,
     congestion: parking_lot::Mutex<congestion::Congestion>,
+    link_waits: parking_lot::Mutex<bandwidth::LinkWaits>,
     peer_health: health::PeerHealth,
     metrics: metrics::WorkerMetrics,
     slowness: readiness::SlownessRecord,
@@ -138,6 +141,7 @@ impl<E: Environment> Worker<E> {
             evidence: evidence::EvidenceStore::new(context.child("evidence")),
             peer_payments: Default::default(),
             congestion: Default::default(),
+            link_waits: Default::default(),
             peer_health: Default::default(),
             metrics: metrics::WorkerMetrics::register(),
             slowness: Default::default(),
@@ -184,6 +188,7 @@ impl<E: Environment> Worker<E> {
         self.spawn_task("tags", |worker| async move { worker.follow_tags().await });
         self.spawn_task("directories", |worker| async move { worker.build_large_directories().await });
         self.spawn_task("forwarder", |worker| async move { worker.forward_queries().await });
+        self.spawn_task("stalls", |worker| async move { worker.log_stalls().await });
         self.spawn_task("verifier", |worker| async move {
             worker.verifier.dispatch_jobs(&worker.context, || worker.log.start_write()).await
         });

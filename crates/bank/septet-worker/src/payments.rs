@@ -94,8 +94,12 @@ impl<E: Environment> Worker<E> {
         let backlog = Backlog {
             execution_delay_ms: view.execution_delay_ms,
             awaits_quorum: self.peer_health.prevents_quorum(now_ms),
+            lacks_bandwidth: self.lacks_bandwidth(),
         };
-        let Some(result) = self.submissions.admit_payment(payment, body_hash, backlog, self.context.current()) else {
+        // Retries keep the anchor, which was the newest one when the wallet started.
+        let age_ms = view.estimate_time_ms(now_ms).saturating_sub(payment.get_body().get_context().anchor_time_ms);
+        let Some(result) = self.submissions.admit_payment(payment, body_hash, age_ms, backlog, self.context.current())
+        else {
             self.congestion.lock().record_refusal(now_ms);
             self.slowness.record_refusal(self.log.get_write_delay_ms(), view.execution_delay_ms, now_ms);
             return Err(if view.is_stalled(now_ms) { ErrorCode::Unavailable } else { ErrorCode::Overloaded }.into());
@@ -136,19 +140,22 @@ impl<E: Environment> Worker<E> {
         (time_ms + lead_ms).next_multiple_of(interval_ms) - lead_ms
     }
 
-    /// Wallets' proofs get at most half of the threads. When those are busy, groups grow instead of queueing.
+    /// Wallets' proofs get at most half of the threads. When those or the links are busy, groups grow instead of
+    /// queueing, which lowers the cost per payment.
     pub(super) async fn group_payments(self: &Arc<Self>) -> Infallible {
         let permits = Arc::new(Semaphore::new(self.config.thread_count.div_ceil(2)));
         loop {
             let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
             let mut interval_count = 0;
             while self.submissions.wait_for_payments().await < MAX_BATCH_OPERATIONS
-                && interval_count <= self.submissions.count_groups() / GROUPS_PER_ADDED_INTERVAL
+                && (interval_count <= self.submissions.count_groups() / GROUPS_PER_ADDED_INTERVAL
+                    || (interval_count as u64) < self.get_min_group_duration_ms() / self.get_seal_interval_ms())
             {
                 let now_ms = self.get_time_ms();
                 self.context.sleep(Duration::from_millis(self.find_next_seal_ms(now_ms + 1) - now_ms)).await;
                 interval_count += 1;
             }
+            self.wait_for_bandwidth().await;
             let Some(group) = self.submissions.take_group() else { continue };
             self.spawn_task("group", |worker| async move {
                 let (id, is_executed) = (group.id, worker.settle_payments(group, permit).await);
@@ -173,6 +180,8 @@ impl<E: Environment> Worker<E> {
         for Submission { payment, .. } in &verified {
             builder.add_operation(payment.get_operation(), Some(payment.proof));
         }
+        // The hints save processor time, and cost a fifth of the bytes.
+        let hints = if self.lacks_bandwidth() { Vec::new() } else { hints };
         let acknowledgement_time = OnceLock::new();
         let on_acknowledged = || {
             acknowledgement_time.get_or_init(|| self.context.current());

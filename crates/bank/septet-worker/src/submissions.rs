@@ -72,6 +72,7 @@ impl Submissions {
         &self,
         payment: ProvenOperation,
         body_hash: Digest,
+        age_ms: u64,
         backlog: Backlog,
         now: SystemTime,
     ) -> Option<SharedResult> {
@@ -81,7 +82,7 @@ impl Submissions {
             if let Some(earlier_result) = state.results.get(&key) {
                 return Some(earlier_result.clone());
             }
-            if !state.window.has_capacity(state.results.len(), backlog, now_ms) {
+            if !state.window.has_capacity(state.results.len(), age_ms, backlog, now_ms) {
                 return None;
             }
             let (result_sender, receiver) = oneshot::channel();
@@ -127,6 +128,11 @@ impl Submissions {
     /// Returns the number of groups without a result.
     pub fn count_groups(&self) -> usize {
         self.0.lock().window.count_groups()
+    }
+
+    /// Returns the oldest group without a result, and whether five banks have acknowledged it.
+    pub fn find_oldest_group(&self) -> Option<(GroupId, bool)> {
+        self.0.lock().window.find_oldest_group()
     }
 
     pub fn take_group(&self) -> Option<Group> {

@@ -360,6 +360,26 @@ impl Cluster {
         self.network.set_added_delay(bank.to_index(), round_trip / 2);
     }
 
+    /// Limits what each of `banks` sends to and receives from all other banks together, in bits per second.
+    pub fn set_bandwidth(&self, banks: &[BankId], upload_bits_per_s: Option<u64>, download_bits_per_s: Option<u64>) {
+        for bank in banks {
+            self.network.change_limits(bank.to_index(), |limits| {
+                (limits.upload_bits_per_s, limits.download_bits_per_s) = (upload_bits_per_s, download_bits_per_s);
+            });
+        }
+    }
+
+    /// Returns the bytes that `bank` has sent to and received from other banks, with packet headers.
+    pub fn count_bytes(&self, bank: BankId) -> [u64; 2] {
+        self.network.count_bytes(bank.to_index())
+    }
+
+    /// Loses each packet between banks with `probability`.
+    pub fn set_packet_loss(&self, probability: f64) {
+        (0..BANK_COUNT)
+            .for_each(|index| self.network.change_limits(index, |limits| limits.loss_probability = probability));
+    }
+
     /// Sets the duration of a sync of the consensus log and the batch logs of `banks`.
     pub fn set_sync_duration(&self, banks: &[BankId], duration: Duration) {
         banks.iter().for_each(|bank| self.conditions[bank.to_index()].lock().sync_duration = duration);
@@ -370,11 +390,13 @@ impl Cluster {
         self.conditions[bank.to_index()].lock().clock_offset_ms = offset_ms;
     }
 
-    /// Ends the partition and the message filter, corrects all clocks, and sets 30 ms round trips and 1 ms syncs.
+    /// Ends all faults of the network, corrects all clocks, and sets 30 ms round trips and 1 ms syncs.
     pub fn reset_conditions(&self) {
         self.partition_banks(&[], false);
         *self.message_filter.lock() = None;
         self.set_round_trip(Duration::from_millis(30));
+        self.set_bandwidth(&BankId::ALL, None, None);
+        self.set_packet_loss(0.0);
         self.set_sync_duration(&BankId::ALL, Duration::from_millis(1));
         for bank in BankId::ALL {
             self.set_clock_offset(bank, 0);

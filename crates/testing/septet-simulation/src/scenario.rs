@@ -62,6 +62,9 @@ enum Step {
         is_one_way: bool,
     },
     SetRoundTrip(Duration),
+    /// Limits both directions of the banks' links to this many bits per second.
+    SetBandwidth(Vec<BankId>, u64),
+    SetPacketLoss(f64),
     SetSyncDuration(Vec<BankId>, Duration),
     SetClockOffset(BankId, i64),
     Idle,
@@ -99,9 +102,11 @@ impl Scenario<'_> {
             50..56 => Step::EraseDisks(banks[0]),
             56..62 => Step::RestoreBackup(banks[0]),
             62..69 => Step::Partition { banks, is_one_way: rng.random() },
-            69..74 => Step::Partition { banks: Vec::new(), is_one_way: false },
-            74..78 => Step::SetRoundTrip(draw_duration(rng, 0.2, 600.0)),
-            78..82 => Step::SetSyncDuration(banks, draw_duration(rng, 1.0, 300.0)),
+            69..72 => Step::Partition { banks: Vec::new(), is_one_way: false },
+            72..75 => Step::SetBandwidth(banks, 250_000 << rng.random_range(0..6)),
+            75..76 => Step::SetPacketLoss(rng.random_range(0.0..0.1)),
+            76..79 => Step::SetRoundTrip(draw_duration(rng, 0.2, 600.0)),
+            79..82 => Step::SetSyncDuration(banks, draw_duration(rng, 1.0, 300.0)),
             82..87 => Step::SetClockOffset(banks[0], rng.random_range(-20_000..20_000) >> rng.random_range(0..5)),
             87..88 => Step::Idle,
             88..94 => Step::RequireProgress,
@@ -150,6 +155,10 @@ impl Scenario<'_> {
             }
             Step::Partition { ref banks, is_one_way } => cluster.partition_banks(banks, is_one_way),
             Step::SetRoundTrip(round_trip) => cluster.set_round_trip(round_trip),
+            Step::SetBandwidth(ref banks, bits_per_s) => {
+                cluster.set_bandwidth(banks, Some(bits_per_s), Some(bits_per_s))
+            }
+            Step::SetPacketLoss(probability) => cluster.set_packet_loss(probability),
             Step::SetSyncDuration(ref banks, duration) => cluster.set_sync_duration(banks, duration),
             Step::SetClockOffset(bank, offset_ms) => cluster.set_clock_offset(bank, offset_ms),
             Step::Idle => cluster.context.sleep(IDLE_DURATION).await,

@@ -4,7 +4,7 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use septet_consensus::terms::OPTIMISTIC_VIEW_COUNT;
 use septet_crypto::{BankId, Digest};
-use septet_link::{Environment, run_with_timeout};
+use septet_link::Environment;
 use septet_messages::validator::{Block, MAX_BATCHES_PER_RESPONSE, Request, Response};
 
 use super::{
@@ -12,6 +12,7 @@ use super::{
     block::{HashedBlock, is_within_size_limit},
     chain::{Ancestry, ForkError},
 };
+use crate::peers::{MAX_URGENT_BLOCK_COUNT, Search};
 
 /// Number of unverified proposals that are kept for each bank. A leader can be two windows ahead of a voter.
 const PROPOSAL_CACHE_SIZE: usize = 2 * (OPTIMISTIC_VIEW_COUNT as usize + 2);
@@ -19,8 +20,11 @@ const MAX_BLOCKS_PER_RESPONSE: u64 = 2_048;
 /// Limits the rate at which one bank can request responses of several megabytes.
 const BULK_RESPONSE_INTERVAL: Duration = Duration::from_millis(10);
 const FETCH_HEDGE_DELAY: Duration = Duration::from_millis(50);
-/// Silent peers delay the next round of requests by at most this time.
-const FETCH_ROUND_TIMEOUT: Duration = Duration::from_secs(3);
+/// The same for many blocks, which only a validator that has been absent needs.
+const BULK_HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// A peer that lacked a block may have it now, so silent peers delay the next request by only this many hedge delays.
+const FETCH_RETRY_TICK_COUNT: u64 = 20;
+const BACKFILL_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
 impl<E: Environment> Orderer<E> {
     /// Keeps a block that `bank` sent until the engine asks for it.
@@ -82,9 +86,9 @@ impl<E: Environment> Orderer<E> {
         };
         let fetch = async {
             loop {
-                match run_with_timeout(&self.context, FETCH_ROUND_TIMEOUT, self.fetch_blocks(digest, count)).await {
-                    Some(Some(blocks)) => return blocks,
-                    _ => self.context.sleep(FETCH_HEDGE_DELAY).await,
+                match self.fetch_blocks(digest, count).await {
+                    Some(blocks) => return blocks,
+                    None => self.context.sleep(FETCH_HEDGE_DELAY).await,
                 }
             }
         };
@@ -108,9 +112,12 @@ impl<E: Environment> Orderer<E> {
             }
             (is_valid && !blocks.is_empty()).then_some(blocks)
         };
-        self.peers
-            .find_response(&self.context, Request::GetBlocks { digest, count }, FETCH_HEDGE_DELAY, accept_response)
-            .await
+        let search = Search {
+            hedge_delay: if count > MAX_URGENT_BLOCK_COUNT { BULK_HEDGE_DELAY } else { FETCH_HEDGE_DELAY },
+            retry_tick_count: Some(FETCH_RETRY_TICK_COUNT),
+            excluded_banks: &[],
+        };
+        self.peers.find_response(&self.context, Request::GetBlocks { digest, count }, search, accept_response).await
     }
 
     /// Returns the block `digest` and its ancestors, as far as they are known and fit in one response.
@@ -153,12 +160,22 @@ impl<E: Environment> Orderer<E> {
             let find_missing =
                 |chain: &mut super::Chain| chain.find_missing_blocks(self.progress.read().executed_height);
             let (digest, count) = self.chain.wait_until(find_missing).await;
-            // The timeout abandons blocks that every peer has pruned, once they are no longer needed.
-            if let Some(blocks) =
-                run_with_timeout(&self.context, FETCH_ROUND_TIMEOUT, self.obtain_blocks(digest, count)).await
-            {
-                blocks.iter().rev().for_each(|block| self.store_block(block));
-                self.finalize_block(digest);
+            // Every peer may have pruned the blocks, so the download ends once they are no longer needed.
+            let wait_until_unneeded = async {
+                loop {
+                    self.context.sleep(BACKFILL_CHECK_INTERVAL).await;
+                    if find_missing(&mut self.chain.lock_silently()).is_none_or(|(missing, _)| missing != digest) {
+                        return;
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                blocks = self.obtain_blocks(digest, count) => {
+                    blocks.iter().rev().for_each(|block| self.store_block(block));
+                    self.finalize_block(digest);
+                }
+                () = wait_until_unneeded => {}
             }
         }
     }

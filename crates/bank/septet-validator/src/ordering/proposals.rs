@@ -20,11 +20,16 @@ use super::{
     block::{HashedBlock, is_control},
     chain::{Ancestry, Chain},
     pool::{PendingBatch, Pool},
+    term_monitor::TermMonitor,
 };
 use crate::timers::record_stage;
 
 /// Limits the block rate, and so the cost of consensus. A batch waits for half of it on average.
 const MIN_BLOCK_INTERVAL: Duration = Duration::from_millis(10);
+/// The same while the bank's links are full, where each block costs every bank as many bytes as about two payments.
+const MAX_SLOW_LINK_BLOCK_INTERVAL: Duration = Duration::from_millis(150);
+/// That interval is at most the view timeout divided by this, which leaves the rest for the message delays.
+const INTERVALS_PER_VIEW_TIMEOUT: u32 = 4;
 /// The voters' timeouts run while a confirmed batch is waiting. A leader that cannot list it proposes this often.
 const EMPTY_BLOCK_DELAY: Duration = Duration::from_millis(40);
 /// A leader lists no batches while execution is this many blocks behind, at its own bank and at a quorum.
@@ -36,6 +41,8 @@ const MAX_UNCONFIRMED_AGE: Duration = Duration::from_millis(50);
 /// The other banks verify the leader's own batch one delay later than it does. A proposal that lists the batch at once
 /// would wait for that verification.
 const OWN_BATCH_DELAY: Duration = Duration::from_millis(4);
+/// A worker reports a backlog with each batch.
+const LINK_BACKLOG_LIFETIME: Duration = Duration::from_secs(1);
 const CLOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// A block, and the batches in it whose certificates the voters need.
@@ -52,6 +59,8 @@ struct ListingPolicy {
     is_origin_demoted: [bool; BANK_COUNT],
     /// Whether a validator awaits its nonce, before which its workers acknowledge no batch. Its vote may be needed.
     has_pending_nonce: bool,
+    /// Whether the bank's links are full. Voters would then get a batch late, and fetch a second copy over those links.
+    has_link_backlog: bool,
     /// Whether an origin has an old unconfirmed batch, which its newer unconfirmed ones must not overtake.
     has_stale_batch: [bool; BANK_COUNT],
     uncertified_bytes: [u32; BANK_COUNT],
@@ -71,6 +80,7 @@ impl ListingPolicy {
             let age = self.now.saturating_sub(time);
             self.has_stale_batch[index] |= age > self.max_unconfirmed_age;
             if self.has_pending_nonce
+                || self.has_link_backlog
                 || self.has_stale_batch[index]
                 || (batch.header.origin == self.own_bank && age < OWN_BATCH_DELAY)
             {
@@ -84,6 +94,10 @@ impl ListingPolicy {
         }
         is_listed
     }
+}
+
+fn has_link_backlog(monitor: &TermMonitor, now: Duration) -> bool {
+    monitor.link_backlog_time.is_some_and(|time| now < time + LINK_BACKLOG_LIFETIME)
 }
 
 fn has_content(block: &Block) -> bool {
@@ -103,7 +117,7 @@ impl<E: Environment> Orderer<E> {
             return std::future::pending().await;
         }
         let elapsed = self.monitor.lock().get_time_since_parent_vote(round.view, self.engine_clock.get_uptime());
-        if let Some(delay) = elapsed.and_then(|elapsed| MIN_BLOCK_INTERVAL.checked_sub(elapsed)) {
+        if let Some(delay) = elapsed.and_then(|elapsed| self.get_block_interval().checked_sub(elapsed)) {
             self.context.sleep(delay).await;
         }
         let Draft { mut block, certificate_requests } = self.wait_for_draft(round, &ancestry).await;
@@ -122,6 +136,18 @@ impl<E: Environment> Orderer<E> {
         let block = HashedBlock::new(Arc::new(block));
         self.accept_block(round.view, &block, start_time);
         block.digest
+    }
+
+    fn get_block_interval(&self) -> Duration {
+        if !has_link_backlog(&self.monitor.lock(), self.engine_clock.get_uptime()) {
+            return MIN_BLOCK_INTERVAL;
+        }
+        MAX_SLOW_LINK_BLOCK_INTERVAL.min(self.engine_clock.get_view_timeout() / INTERVALS_PER_VIEW_TIMEOUT)
+    }
+
+    /// Proposes fewer blocks, and lists only confirmed batches, for the next [`LINK_BACKLOG_LIFETIME`].
+    pub fn record_link_backlog(&self) {
+        self.monitor.lock_silently().link_backlog_time = Some(self.engine_clock.get_uptime());
     }
 
     /// Records how long the leader has held each batch of `block`.
@@ -182,6 +208,7 @@ impl<E: Environment> Orderer<E> {
             max_unconfirmed_age,
             is_origin_demoted: monitor.term.is_origin_demoted,
             has_pending_nonce: pool.list_nonces().next().is_some(),
+            has_link_backlog: has_link_backlog(&monitor, now),
             has_stale_batch: Default::default(),
             uncertified_bytes: Default::default(),
             certified_digests: Default::default(),

@@ -52,6 +52,8 @@ pub(super) struct TermMonitor {
     /// The leaders of the last consecutive terms in which the own log's syncs outlasted the finalizations. A faulty
     /// leader can cause that by sending its blocks late, so it takes three.
     slow_sync_leaders: BTreeSet<BankId>,
+    /// When a worker of this bank last reported that its batches wait for the links.
+    pub link_backlog_time: Option<Duration>,
     pub term: TermState,
 }
 
@@ -133,6 +135,12 @@ impl TermMonitor {
 }
 
 impl<E: Environment> Orderer<E> {
+    /// Returns the current term and the view timeout.
+    pub fn get_term_and_timeout(&self) -> (Term, Duration) {
+        let term = self.monitor.lock().get_term();
+        (term, self.engine_clock.get_view_timeout())
+    }
+
     /// Prepares for a new engine, which replays the views of `epoch` and then starts fresh timeouts.
     pub fn record_engine_start(&self, epoch: RestartEpoch) {
         let now = self.engine_clock.get_uptime();

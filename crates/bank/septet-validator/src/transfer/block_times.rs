@@ -5,10 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::StreamExt as _;
 use septet_crypto::BANK_COUNT;
-use septet_ledger::{
-    Checkpoint, Height,
-    view::{GetBlocks, QueryResult},
-};
+use septet_ledger::{Checkpoint, Height};
 use septet_link::{Environment, run_with_timeout};
 use septet_messages::validator::{Request, Response};
 
@@ -24,14 +21,13 @@ pub(super) async fn fetch_block_time<E: Environment>(
     services: &Services<E>,
     height: Height,
 ) -> Option<u64> {
-    let request = Request::Query(Box::new(GetBlocks { first_height: height }.into()));
-    let mut responses = services.peers.poll_peers(context, request, LOOKUP_TIMEOUT);
+    let mut responses = services.peers.poll_peers(context, Request::GetBlockTime(height), LOOKUP_TIMEOUT);
     let compare_answers = async {
         let (mut time_by_bank, mut max_equal_count) = (BTreeMap::new(), 0);
         while max_equal_count + (BANK_COUNT - 1 - time_by_bank.len()) >= MIN_EQUAL_ANSWER_COUNT {
             let (bank, response) = responses.next().await?;
             let time_ms = match response {
-                Response::Query(Ok(QueryResult::GetBlocks(chunk))) => chunk.blocks.first().map(|block| block.time_ms),
+                Response::BlockTime(time_ms) => time_ms,
                 _ => None,
             };
             time_by_bank.insert(bank, time_ms);

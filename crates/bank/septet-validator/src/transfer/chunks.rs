@@ -8,8 +8,8 @@ use septet_ledger::view::{BlockChunk, GetBlocks, MAX_QUERY_ITEMS, RESULT_SIZE_TA
 use septet_link::Environment;
 use septet_messages::validator::{Request, Response};
 
-use super::RETRY_DELAY;
-use crate::Services;
+use super::{HANDOVER_LAG, RETRY_DELAY};
+use crate::{Services, peers::Search};
 
 /// Returns an unverified chunk from a peer outside `faulty_banks`, or `None` after a delay if there is none.
 pub(super) async fn fetch_chunk<E: Environment>(
@@ -22,13 +22,14 @@ pub(super) async fn fetch_chunk<E: Environment>(
     let height = services.progress.read().get_highest_certified_height();
     let selection = Mutex::new(ChunkSelection::new((height + 1).count_blocks_above(query.first_height)));
     let accept_response = |bank, response| match response {
-        Response::Query(Ok(result)) if !faulty_banks.contains(&bank) => {
+        Response::Query(Ok(result)) => {
             selection.lock().add_chunk(bank, GetBlocks::extract_output(result).ok()?).then_some(())
         }
         _ => None,
     };
     let request = Request::Query(Box::new(query.into()));
-    services.peers.find_response(context, request, hedge_delay, accept_response).await;
+    let search = Search { hedge_delay, retry_tick_count: None, excluded_banks: faulty_banks };
+    services.peers.find_response(context, request, search, accept_response).await;
     let chunk = selection.into_inner().longest;
     if chunk.is_none() {
         context.sleep(RETRY_DELAY).await;
@@ -54,8 +55,10 @@ impl ChunkSelection {
     /// Returns whether the search can end: `chunk` is as long as can be expected, or an honest peer has sent blocks.
     fn add_chunk(&mut self, bank: BankId, chunk: BlockChunk) -> bool {
         let block_count = chunk.blocks.len();
+        // A peer serves a block one sync after its certificate, so the last chunk can lack a few.
+        let tolerance = HANDOVER_LAG.min(self.missing_block_count / 2);
         // The size target counts the frames of the sender's log, which are larger than the blocks.
-        let is_full = block_count as u64 >= self.missing_block_count.min(MAX_QUERY_ITEMS as u64)
+        let is_full = block_count as u64 >= (self.missing_block_count - tolerance).min(MAX_QUERY_ITEMS as u64)
             || borsh::object_length(&chunk.blocks).is_ok_and(|size| size >= RESULT_SIZE_TARGET / 2);
         self.nonempty_count += usize::from(block_count > 0);
         if self.longest.as_ref().is_none_or(|(_, longest)| longest.blocks.len() < block_count) {
@@ -97,6 +100,7 @@ mod tests {
     fn accepts_the_first_chunk_that_is_full_or_reaches_the_certificate() {
         assert_eq!(select_chunk(1_000, 1 << 20, &[4, 5]), (Some(1), 4));
         assert_eq!(select_chunk(3, 32, &[3, 5]), (Some(1), 3));
+        assert_eq!(select_chunk(1_000, 32, &[990, 1_000]), (Some(1), 990));
         assert_eq!(select_chunk(0, 32, &[0, 5]), (Some(1), 0));
     }
 }

@@ -13,10 +13,12 @@ use septet_messages::validator::VotingMode;
 use septet_store::ImportError;
 
 use super::chunks::fetch_chunk;
-use crate::Services;
+use crate::{Services, timers::get_elapsed_time};
 
 /// Number of chunks of blocks that are downloaded ahead of the one being imported.
 const PREFETCH_COUNT: usize = 5;
+/// After a longer wait for a chunk, the link is the bottleneck, and overlapping downloads would only waste it.
+const MAX_PREFETCH_WAIT: Duration = Duration::from_secs(1);
 
 /// Dropping it cancels the download.
 type ChunkDownload = AbortOnDrop<Option<(BankId, BlockChunk)>>;
@@ -47,7 +49,7 @@ pub(super) struct ChunkDownloads<'a, E> {
 }
 
 impl<'a, E: Environment> ChunkDownloads<'a, E> {
-    /// Another peer is asked for a chunk after each `hedge_delay` without it.
+    /// Another peer is asked for a chunk after each `hedge_delay` without progress.
     pub fn new(context: &'a E, services: &'a Services<E>, hedge_delay: Duration) -> Self {
         Self {
             context,
@@ -62,7 +64,7 @@ impl<'a, E: Environment> ChunkDownloads<'a, E> {
 
     /// Returns an unverified answer to `query`, or `None` if no peer gives one, and prefetches the chunks after it.
     pub async fn take_chunk(&mut self, query: GetBlocks) -> anyhow::Result<Option<(BankId, BlockChunk)>> {
-        let next_height = query.first_height;
+        let (next_height, start_time) = (query.first_height, self.context.current());
         loop {
             let prefetch = self.downloads.extract_if(..=next_height, |_, _| true).last();
             let (first_height, download) =
@@ -71,7 +73,8 @@ impl<'a, E: Environment> ChunkDownloads<'a, E> {
             let (block_count, imported_count) = (chunk.blocks.len() as u64, next_height - first_height);
             if imported_count == 0 || imported_count < block_count {
                 chunk.blocks.drain(..imported_count as usize);
-                self.prefetch_chunks(first_height, block_count);
+                let is_link_slow = get_elapsed_time(self.context, start_time) > MAX_PREFETCH_WAIT;
+                self.prefetch_chunks(first_height, block_count, is_link_slow);
                 return Ok(Some((bank, chunk)));
             }
         }
@@ -129,15 +132,23 @@ impl<'a, E: Environment> ChunkDownloads<'a, E> {
     }
 
     /// Keeps or starts the downloads that [`plan_prefetches`] selects, and cancels the others.
-    fn prefetch_chunks(&mut self, first_height: Height, block_count: u64) {
+    ///
+    /// If `is_link_slow` is true, the only new download is the one that exactly follows the chunk.
+    fn prefetch_chunks(&mut self, first_height: Height, block_count: u64, is_link_slow: bool) {
         let certified_height = self.services.progress.read().get_highest_certified_height();
         let mut started = std::mem::take(&mut self.downloads);
-        let heights = plan_prefetches(&started, first_height, block_count);
+        let mut heights = plan_prefetches(&started, first_height, block_count);
+        if is_link_slow && !heights.is_empty() {
+            heights.truncate(heights.iter().take_while(|height| started.contains_key(height)).count());
+            heights.extend(heights.is_empty().then_some(first_height + block_count));
+        }
+        // After the last chunk, a download would only repeat its end.
+        let has_missing_blocks = first_height + block_count <= certified_height;
+        heights.retain(|&height| has_missing_blocks && height <= certified_height);
         let take_download = |(height, queue_index)| {
             (height, started.remove(&height).unwrap_or_else(|| self.start_download(height, queue_index)))
         };
-        self.downloads =
-            heights.into_iter().filter(|&height| height <= certified_height).zip(0..).map(take_download).collect();
+        self.downloads = heights.into_iter().zip(0..).map(take_download).collect();
     }
 
     /// The download shares the link with `queue_index` earlier ones, so it is hedged that much later.

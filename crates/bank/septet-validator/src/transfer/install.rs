@@ -7,7 +7,7 @@ use futures::{StreamExt as _, TryStreamExt as _, stream};
 use septet_crypto::{BankId, MAX_FAULTY_BANKS};
 use septet_ledger::{
     CertifiedSnapshot, CommitteeEpoch, Height, SnapshotId,
-    view::{GetSnapshotPart, RESULT_SIZE_TARGET},
+    view::{AnswerError, GetSnapshotPart, RESULT_SIZE_TARGET},
 };
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_store::{Disk, ImportError, Install, InstallTask, Store};
@@ -151,6 +151,8 @@ async fn start_install<E: Environment>(
         (result, store) = run_blocking(context, move || (store.start_install(certified, &frame), store)).await;
         match result {
             Ok(install) => return Ok((Some(install), store)),
+            // The store may lack the restart to which the signatures are bound, and `bank` sent only the description.
+            Err(ImportError::InvalidChunk(AnswerError::Certificate(_))) => break,
             Err(ImportError::Store(error)) => return Err(error.into()),
             Err(error) => sources.exclude_bank(bank, &error)?,
         }

@@ -22,7 +22,7 @@ use septet_ledger::{
     Height,
     view::{GetSnapshotStatus, SnapshotStatus, TypedQuery},
 };
-use septet_link::{Environment, run_blocking};
+use septet_link::Environment;
 use septet_messages::validator::{Request, Response};
 use septet_store::{Reader, Store};
 
@@ -34,7 +34,7 @@ pub(super) use self::{
     peer_history::answer_from_peers,
     snapshots::certify_snapshots,
 };
-use super::{Services, certifier::Certifier, ordering::FinalizedChain};
+use super::{Services, background::run_in_background, certifier::Certifier, ordering::FinalizedChain};
 
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -100,7 +100,7 @@ impl<E: Environment> StateTransfer<'_, E> {
             let Some((bank, chunk)) = downloads.take_chunk(store.get_transfer_query()).await? else { break };
             let has_blocks = !chunk.blocks.is_empty();
             let result;
-            (result, store) = run_blocking(self.context, move || (store.import_chunk(chunk), store)).await;
+            (result, store) = run_in_background(self.context, move || (store.import_chunk(chunk), store)).await;
             let (height, is_imported) = (store.get_checkpoint().height, result.is_ok());
             if is_imported {
                 self.certifier.publish_store_state(&store);

@@ -15,7 +15,7 @@ pub(super) const MIN_EQUAL_ANSWER_COUNT: usize = BANK_COUNT - QUORUM + 1;
 
 /// Returns the unverified answer of `bank`.
 pub async fn fetch_part<Q: TypedQuery>(peers: &Peers, bank: BankId, query: Q) -> Option<Q::Output> {
-    match peers.call_peer(bank, Request::Query(Box::new(query.into())), QUERY_TIMEOUT).await? {
+    match peers.call_peer(bank, &Request::Query(Box::new(query.into())), QUERY_TIMEOUT, Default::default()).await? {
         Response::Query(Ok(result)) => Q::extract_output(result).ok(),
         _ => None,
     }

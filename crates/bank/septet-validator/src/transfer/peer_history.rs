@@ -15,7 +15,7 @@ use septet_messages::validator::{Request, Response};
 use septet_store::Reader;
 
 use super::parts::fetch_equal_parts;
-use crate::Services;
+use crate::{Services, peers::Search};
 
 /// A peer may have to read the entries from its archive.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -74,13 +74,12 @@ async fn fetch_entries<E: Environment>(
     let mut excluded_banks = Vec::new();
     loop {
         let accept_response = |bank, response| match response {
-            Response::Query(Ok(result)) if !excluded_banks.contains(&bank) => {
-                Some((bank, GetEntries::extract_output(result).ok()?))
-            }
+            Response::Query(Ok(result)) => Some((bank, GetEntries::extract_output(result).ok()?)),
             _ => None,
         };
         let request = Request::Query(Box::new(query.clone().into()));
-        let (bank, proven) = services.peers.find_response(context, request, HEDGE_DELAY, accept_response).await?;
+        let search = Search { hedge_delay: HEDGE_DELAY, retry_tick_count: None, excluded_banks: &excluded_banks };
+        let (bank, proven) = services.peers.find_response(context, request, search, accept_response).await?;
         let (config, query) = (services.config.clone(), query.clone());
         let verify_answer = move || {
             let is_valid = proven.certified_checkpoint.verify(&config.get_current_committee()).is_ok()

@@ -6,6 +6,7 @@ use commonware_runtime::Clock;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, QUORUM};
 use septet_ledger::view::TypedQuery;
+use septet_link::run_with_timeout;
 use septet_messages::validator::{Request, Response};
 
 use super::RETRY_DELAY;
@@ -15,8 +16,11 @@ const MAX_FAULTY_COUNT: usize = BANK_COUNT - QUORUM;
 const INITIAL_LATENCY: Duration = Duration::from_millis(250);
 const MIN_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT: Duration = Duration::from_secs(60);
-/// A request times out after this many times the latency of the third fastest peer, which two faulty ones cannot lower.
+/// A request times out without progress for this many times the latency of the third fastest peer, which two faulty ones
+/// cannot lower.
 const TIMEOUT_FACTOR: u32 = 4;
+/// A peer that sends just enough to avoid the timeout is abandoned after this many timeouts, or after `MAX_TIMEOUT`.
+const MAX_TIMEOUT_COUNT: u32 = 8;
 
 struct Source {
     bank: BankId,
@@ -50,14 +54,16 @@ impl<E: Clock> Sources<E> {
     ) -> Option<(BankId, Q::Output)> {
         let (bank, timeout) = self.start_request(required_bank)?;
         let start_time = clock.current();
-        let answer = match self.peers.call_peer(bank, Request::Query(Box::new(query.into())), timeout).await {
+        let request = Request::Query(Box::new(query.into()));
+        let call = self.peers.call_peer(bank, &request, timeout, Default::default());
+        let answer = match run_with_timeout(clock, MAX_TIMEOUT.max(MAX_TIMEOUT_COUNT * timeout), call).await.flatten() {
             Some(Response::Query(Ok(result))) => Q::extract_output(result).ok(),
             _ => None,
         };
         let elapsed = clock.current().duration_since(start_time).unwrap_or_default();
         if let Some(source) = self.sources.lock().iter_mut().find(|source| source.bank == bank) {
             source.request_count -= 1;
-            source.latency = (source.latency + if answer.is_some() { elapsed } else { timeout }) / 2;
+            source.latency = (source.latency + if answer.is_some() { elapsed } else { elapsed.max(timeout) }) / 2;
         }
         if answer.is_none() {
             clock.sleep(RETRY_DELAY).await;

@@ -200,11 +200,16 @@ impl<E: Environment> BatchLog<E> {
         is_cached || self.index.lock().locations.contains_key(digest)
     }
 
+    /// Returns the bodies of a batch that has arrived recently.
+    pub fn find_cached_bodies(&self, digest: &Digest) -> Option<Vec<u8>> {
+        let batch = self.cache.lock().batches.get(digest).cloned()?;
+        Some(batch.bodies.clone())
+    }
+
     /// Returns the bodies that match `digest`. An unreadable batch counts as absent, so the caller asks other workers.
     pub async fn read_bodies(&self, digest: &Digest) -> Option<Vec<u8>> {
-        let cached_batch = self.cache.lock().batches.get(digest).cloned();
-        if let Some(batch) = cached_batch {
-            return Some(batch.bodies.clone());
+        if let Some(bodies) = self.find_cached_bodies(digest) {
+            return Some(bodies);
         }
         let (segment_index, range) = self.index.lock().locations.get(digest)?.clone();
         let blob = self.index.lock().segments.get(&segment_index)?.blob.clone();

@@ -1,5 +1,6 @@
 //! Creates the banks of a benchmark, and runs them on this machine with injected faults.
 
+mod access_links;
 mod fault_log;
 mod fault_state;
 mod impairment;
@@ -10,6 +11,7 @@ mod services;
 mod shared_segments;
 pub mod successors;
 
+pub use access_links::{AccessLinks, LinkLimits};
 pub use fault_log::FaultLog;
 pub use local::{LocalBanks, LocalOptions};
 pub use services::{LocalServices, create_services};

@@ -1,4 +1,4 @@
-//! Ordered byte streams between machines, with delay, jitter and partitions.
+//! Ordered byte streams between machines, with delay, jitter, limited bandwidth, packet loss and partitions.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -11,6 +11,7 @@ use bytes::BytesMut;
 use commonware_runtime::{Clock as _, Error, IoBuf, IoBufs, Listener, Network, Resolver, Sink, Stream, deterministic};
 use rand::{RngExt as _, SeedableRng as _};
 use rand_chacha::ChaCha8Rng;
+use septet_bench::banks::{AccessLinks, LinkLimits};
 use septet_link::Watched;
 use tokio::sync::mpsc;
 
@@ -33,6 +34,7 @@ struct NetworkState {
     jitter: Duration,
     /// Added to the delay of every message to or from a machine.
     added_delays: BTreeMap<usize, Duration>,
+    access_links: AccessLinks,
     rng: ChaCha8Rng,
 }
 
@@ -44,6 +46,7 @@ impl SimulatedNetwork {
             delay: LOCAL_DELAY,
             jitter: Duration::ZERO,
             added_delays: BTreeMap::new(),
+            access_links: AccessLinks::default(),
             rng: ChaCha8Rng::from_rng(&mut context),
         };
         Arc::new(Self { clock: context, state: Watched::new(state) })
@@ -59,6 +62,16 @@ impl SimulatedNetwork {
         self.state.update(|state| state.added_delays.insert(machine_index, delay));
     }
 
+    /// Applies `change` to the limits of the link between the machine `machine_index` and all others.
+    pub fn change_limits(&self, machine_index: usize, change: impl FnOnce(&mut LinkLimits)) {
+        change(&mut self.state.lock_silently().access_links.limits[machine_index]);
+    }
+
+    /// Returns the bytes that the machine `machine_index` has uploaded and downloaded, with packet headers.
+    pub fn count_bytes(&self, machine_index: usize) -> [u64; 2] {
+        self.state.lock().access_links.count_bytes(machine_index)
+    }
+
     /// Holds back what each pair's first machine sends to its second, and releases all other traffic.
     pub fn set_blocked_routes(&self, routes: impl IntoIterator<Item = (usize, usize)>) {
         self.state.update(|state| state.blocked_routes = routes.into_iter().collect());
@@ -71,13 +84,16 @@ impl SimulatedNetwork {
         Some(bindings[dialer_index.checked_rem(bindings.len())?].clone())
     }
 
-    fn draw_arrival_time(&self, route: (usize, usize)) -> SystemTime {
+    fn draw_arrival_time(&self, route: (usize, usize), payload_size: usize) -> SystemTime {
         let state = &mut *self.state.lock_silently();
         if route.0 == route.1 {
             return self.clock.current() + LOCAL_DELAY;
         }
         let added_delay: Duration = [route.0, route.1].iter().filter_map(|index| state.added_delays.get(index)).sum();
-        self.clock.current() + state.delay + added_delay + state.jitter.mul_f64(state.rng.random())
+        let delay = state.delay + added_delay + state.jitter.mul_f64(state.rng.random());
+        let time = self.clock.current().duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+        let links = &mut state.access_links;
+        SystemTime::UNIX_EPOCH + links.compute_arrival_time(route.into(), payload_size, time, delay, &mut state.rng)
     }
 
     async fn wait_for_arrival(&self, route: (usize, usize), arrival_time: SystemTime) {
@@ -106,7 +122,8 @@ pub struct SimulatedSink {
 impl Sink for SimulatedSink {
     async fn send(&mut self, buffers: impl Into<IoBufs> + Send) -> Result<(), Error> {
         if self.source.crash.lock().is_none() {
-            _ = self.sender.send((self.source.network.draw_arrival_time(self.route), buffers.into().coalesce()));
+            let bytes = buffers.into().coalesce();
+            _ = self.sender.send((self.source.network.draw_arrival_time(self.route, bytes.len()), bytes));
         }
         Ok(())
     }
@@ -181,7 +198,7 @@ impl Network for SimulatedContext {
         let (client_sink, server_stream) = create_pipe(&self.resources, &server);
         let (server_sink, client_stream) = create_pipe(&server, &self.resources);
         for route in [client_sink.route, server_sink.route] {
-            network.wait_for_arrival(route, network.draw_arrival_time(route)).await;
+            network.wait_for_arrival(route, network.draw_arrival_time(route, 0)).await;
         }
         connections.send((server_sink, server_stream)).map_err(|_| Error::ConnectionFailed)?;
         Ok((client_sink, client_stream))

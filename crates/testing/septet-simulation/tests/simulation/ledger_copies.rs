@@ -70,6 +70,8 @@ fn restarts_from_a_ledger_copy_above_every_consensus_log() {
 #[test]
 fn restarts_from_a_ledger_copy_that_ends_with_uncertified_blocks() {
     run_scenario(0, async |cluster, clients| {
+        // The large dealings of the monthly keys would cause a snapshot of the store, below which it discards no block.
+        cluster.context.sleep(Duration::from_secs(3)).await;
         // These banks lose their disks, and so may sign a second block at the heights of the uncertified ones.
         BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
         cluster.crash_banks(&BANKS[5..], CrashKind::Kill);

@@ -16,6 +16,7 @@ mod random;
 mod restart;
 mod restart_roots;
 mod selective_senders;
+mod slow_links;
 mod snapshots;
 mod speculation;
 mod stale_batches;

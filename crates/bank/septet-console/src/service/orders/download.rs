@@ -12,7 +12,7 @@ use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, MAX_FAULTY_BANKS, OrderId};
 use septet_evidence::{is_target_of, resolve_targets};
 use septet_ledger::{Committee, Order, OrderAction, OrderKind, TargetLabel, view::GetOrder};
-use septet_link::find_first_success;
+use septet_link::{TransferProgress, find_first_success};
 use septet_messages::console::{ConsoleRequest, ConsoleResponse, SignedProposal};
 
 use super::{
@@ -28,7 +28,8 @@ use crate::{
     time::{DAY_MS, get_time_ms},
 };
 
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(1800);
+/// A download fails after this time without progress.
+const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(120);
 /// A failed attempt keeps its permit for this long, which bounds the rate of attempts per bank.
 const FAILURE_DELAY: Duration = Duration::from_millis(200);
 /// A relay that stalls a download delays it by this much, after which the next relay is asked too.
@@ -117,7 +118,7 @@ impl Console {
         self.refresh_ledger_status().await?;
         let direct_copy = match self.peers.get(&bank) {
             Some(peer) if peer.is_connected() => {
-                Some(self.fetch_checked_content(order_id, bank, &AtomicUsize::new(0)).await)
+                Some(self.fetch_checked_content(order_id, bank, &AtomicUsize::new(0), Default::default()).await)
             }
             _ => None,
         };
@@ -157,8 +158,9 @@ impl Console {
         order_id: OrderId,
         bank: BankId,
         holder_count: &AtomicUsize,
+        progress: TransferProgress,
     ) -> Result<(OrderContent, Option<String>)> {
-        let content = self.fetch_content(order_id, bank, holder_count).await?;
+        let content = self.fetch_content(order_id, bank, holder_count, progress).await?;
         let target_error = self.verify_targets(&content.signed_proposal.proposal.order, &content.targets).await?;
         Ok((content, target_error))
     }
@@ -166,15 +168,18 @@ impl Console {
     /// Returns the first entirely valid copy. A relay has not vouched for the order, so it is never at fault.
     async fn fetch_from_relays(&self, order_id: OrderId) -> Result<OrderContent> {
         let [absence_count, holder_count] = [0; 2].map(AtomicUsize::new);
-        let fetch_copy = async |relay: BankId| match self.fetch_checked_content(order_id, relay, &holder_count).await {
+        let fetch_copy = async |relay: BankId, progress| match self
+            .fetch_checked_content(order_id, relay, &holder_count, progress)
+            .await
+        {
             Ok((content, target_error)) => target_error.is_none().then_some(content),
             Err(error) => {
                 absence_count.fetch_add(usize::from(error.code == ErrorCode::NotFound), Ordering::Relaxed);
                 None
             }
         };
-        let attempts = self.peers.keys().copied().map(fetch_copy).collect();
-        find_first_success(attempts, || tokio::time::sleep(RELAY_HEDGE_DELAY)).await.ok_or_else(|| {
+        let relays = Vec::from_iter(self.peers.keys().copied());
+        find_first_success(relays, fetch_copy, || tokio::time::sleep(RELAY_HEDGE_DELAY)).await.ok_or_else(|| {
             let is_absent = absence_count.load(Ordering::Relaxed) == self.peers.len();
             let code = if is_absent { ErrorCode::NotFound } else { ErrorCode::Unavailable };
             code.with_message("no reachable console has a copy of the order that this bank can verify")
@@ -182,17 +187,23 @@ impl Console {
     }
 
     /// `holder_count` counts the consoles that have served the proposal under a replaced console key.
-    async fn fetch_content(&self, order_id: OrderId, bank: BankId, holder_count: &AtomicUsize) -> Result<OrderContent> {
+    async fn fetch_content(
+        &self,
+        order_id: OrderId,
+        bank: BankId,
+        holder_count: &AtomicUsize,
+        progress: TransferProgress,
+    ) -> Result<OrderContent> {
+        let download = |request| self.call_peer_with_progress(bank, request, DOWNLOAD_TIMEOUT, progress.clone());
         let to_error = |response| match response {
             ConsoleResponse::Unavailable => ErrorCode::Unavailable.with_message("the bank cannot read the order"),
             ConsoleResponse::NotFound => ErrorCode::NotFound.with_message("the bank does not have the order"),
             _ => ErrorCode::InvalidInput.with_message("the response does not match the request"),
         };
-        let (signed_proposal, targets) =
-            match self.call_peer(bank, ConsoleRequest::GetProposal(order_id), DOWNLOAD_TIMEOUT).await? {
-                ConsoleResponse::Proposal(signed_proposal, targets) => (*signed_proposal, targets),
-                response => return Err(to_error(response)),
-            };
+        let (signed_proposal, targets) = match download(ConsoleRequest::GetProposal(order_id)).await? {
+            ConsoleResponse::Proposal(signed_proposal, targets) => (*signed_proposal, targets),
+            response => return Err(to_error(response)),
+        };
         let (signed_proposal, has_current_key) = self.verify_proposal(order_id, signed_proposal)?;
         // The link has authenticated `bank` under its current key, and an honest console serves only verified orders.
         let proposer = signed_proposal.proposal.order.proposer;
@@ -210,7 +221,7 @@ impl Console {
         if self.storage.records.read(|connection| Ok(connection.prepare_cached(sql)?.exists([document_hash])?))? {
             return Ok(OrderContent { order_id, signed_proposal, targets, document: None });
         }
-        let document = match self.call_peer(bank, ConsoleRequest::GetDocument(order_id), DOWNLOAD_TIMEOUT).await? {
+        let document = match download(ConsoleRequest::GetDocument(order_id)).await? {
             ConsoleResponse::Document(document) => document,
             response => return Err(to_error(response)),
         };

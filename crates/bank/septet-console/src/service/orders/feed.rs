@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, MAX_FAULTY_BANKS, OrderId, PublicKey, Signature, encode, hash_value};
 use septet_ledger::Order;
+use septet_link::{EncodedRequest, TransferProgress};
 use septet_messages::console::{
     ConsoleRequest, ConsoleResponse, FEED_POLL_TIMEOUT, FeedCursor, MAX_FEED_PAGE_SIZE, SignedStatement, Statement,
     StatementKind,
@@ -98,8 +99,19 @@ impl Console {
         request: ConsoleRequest,
         timeout: Duration,
     ) -> Result<ConsoleResponse> {
-        let response = self.peers[&bank].call(request, timeout).await;
-        response
+        self.call_peer_with_progress(bank, request, timeout, TransferProgress::default()).await
+    }
+
+    pub(super) async fn call_peer_with_progress(
+        &self,
+        bank: BankId,
+        request: ConsoleRequest,
+        timeout: Duration,
+        progress: TransferProgress,
+    ) -> Result<ConsoleResponse> {
+        let call =
+            async { self.peers[&bank].call_encoded(EncodedRequest::new(&request)?.report_to(progress), timeout).await };
+        call.await
             .map_err(|error| ErrorCode::Unavailable.with_message(format_args!("the console of bank {bank}: {error}")))
     }
 
