@@ -51,6 +51,17 @@ and restored the skipped blocks later, it received 1.66 times. Before an install
 A rule that never hedges a transfer with progress would let a faulty bank hold it for hours by sending slowly. The comparison with another source at doubling intervals prevents that, and costs under 15% in its unit test.
 Snapshot parts are not hedged: a source that is too slow is abandoned after at least 60 s.
 
+## Real sockets
+
+The stress test's two cases ran once each with `tc` on loopback and simulated proofs, on an AMD EPYC (Zen 5, AVX-512 IFMA) that other builds kept at a load average above 500 on 32 cores.
+
+| Case | 0.3.0 | Now |
+|---|---|---|
+| A bank that missed 12,078 entries, about 10 MB, returns over 10 Mbit/s | Not ready after 120 s and 149 MB | Ready after 15 s and 13 MB, rounded down |
+| 800 payments/s over uploads of 4 Mbit/s | 37 to 56 commits/s, and a freeze in 39 to 66 s | About 160 commits/s around the freeze, which took 3.7 s with the polling of its status |
+
+The aims were 1.3 times the gap and a freeze in 1 s. The first is about met, and the second only in the simulation. An idle machine has not run either case.
+
 ## Packet loss
 
 With 1% loss, 30 ms round trips and 100 payments/s, the simulated p99 is 177 ms. The model delays a stream by two round trips for each loss, and omits TCP's reduction of its rate.
