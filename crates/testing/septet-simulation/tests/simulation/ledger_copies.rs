@@ -31,6 +31,17 @@ pub async fn wait_for_refusal(cluster: &Cluster, banks: &[BankId]) -> Result<Str
     Ok(error)
 }
 
+/// Waits for the next snapshot of the store of `bank`, which can then discard any of the blocks until the following one.
+async fn wait_for_store_snapshot(cluster: &Cluster, bank: BankId) -> Result<()> {
+    let read_manifest = || {
+        let file = cluster.get_ledger_disk(bank).open_file("manifest").ok()?;
+        let mut bytes = vec![0; file.get_size().ok()? as usize];
+        file.read_at(0, &mut bytes).ok().map(|_| bytes)
+    };
+    let manifest = read_manifest();
+    cluster.wait_for("a snapshot of the store", async || (read_manifest() != manifest).then_some(())).await
+}
+
 /// Erases the disks of the first `lost_count` banks, restores the ledger of bank 1, and restarts all in `epoch`.
 async fn restart_with_ledger_copy(cluster: &Arc<Cluster>, lost_count: usize, epoch: u64) -> Result<()> {
     let mut images = cluster.copy_disks();
@@ -70,8 +81,7 @@ fn restarts_from_a_ledger_copy_above_every_consensus_log() {
 #[test]
 fn restarts_from_a_ledger_copy_that_ends_with_uncertified_blocks() {
     run_scenario(0, async |cluster, clients| {
-        // The large dealings of the monthly keys would cause a snapshot of the store, below which it discards no block.
-        cluster.context.sleep(Duration::from_secs(3)).await;
+        wait_for_store_snapshot(cluster, BANKS[0]).await?;
         // These banks lose their disks, and so may sign a second block at the heights of the uncertified ones.
         BANKS[..5].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
         cluster.crash_banks(&BANKS[5..], CrashKind::Kill);
