@@ -33,7 +33,7 @@ mod tests {
     #[test]
     fn shifts_the_clock_and_delays_syncs() {
         let directory = tempfile::tempdir().unwrap();
-        let impairment = Impairment { banks: Vec::new(), clock_offset_ms: -86_400_000, sync_delay_ms: 300 };
+        let impairment = Impairment { clock_offset_ms: -86_400_000, sync_delay_ms: 300, ..Impairment::default() };
         let shell = Program { executable: "sh".into(), arguments: vec!["-c".into(), "sync . && date +%s".into()] };
         let program = impair_program(shell, &impairment, &directory.path().join("impairment.so")).unwrap();
         let start = Instant::now();

@@ -77,6 +77,7 @@ pub struct LocalBanks {
     /// The Byzantine processes with the keys of replaced operators.
     replaced_operators: Mutex<Cluster>,
     network: NetworkEmulator,
+    link_limits: [super::LinkLimits; septet_crypto::BANK_COUNT],
     state: Mutex<FaultState>,
     quorum_changes: Mutex<Vec<QuorumChange>>,
     /// Their workers report that they are not ready.
@@ -107,6 +108,8 @@ impl LocalBanks {
             configure_s3_archives(&mut layouts, policy, options.s3_config.as_deref(), &mut network)?;
         }
         let has_partition = workload.events.iter().any(|event| matches!(event.action, Action::Partition { .. }));
+        let link_limits = workload.list_link_limits();
+        let has_limits = link_limits.iter().any(|limits| *limits != Default::default());
         let mut proxy_result = Ok(());
         let service_port = get_service_base_port(ports.get_base_port(), options.worker_count.get());
         let service_round_trip = workload.get_service_round_trip();
@@ -115,7 +118,7 @@ impl LocalBanks {
         })?;
         let devnet = create_network(path, workload, layouts, base, service_port, |source, destination, address| {
             let round_trip = workload.get_round_trip(source, destination);
-            if round_trip.is_zero() && !has_partition {
+            if round_trip.is_zero() && !has_partition && !has_limits {
                 return address;
             }
             network
@@ -138,7 +141,7 @@ impl LocalBanks {
             honest_program.arguments.splice(..0, ["--cpu-list".into(), cores.into(), executable.into()]);
         }
         let mut cluster = Cluster::new(&devnet.banks, honest_program.clone());
-        for (index, impairment) in workload.impairments.iter().enumerate() {
+        for (index, impairment) in workload.impairments.iter().filter(|item| item.affects_processes()).enumerate() {
             let library_path = path.join(format!("impairment-{index}.so"));
             let program = impair_program(honest_program.clone(), impairment, &library_path)?;
             // A console keeps its clock, because the officers' one-time codes depend on it.
@@ -165,6 +168,7 @@ impl LocalBanks {
                 cluster,
                 replaced_operators,
                 network,
+                link_limits,
                 state,
                 quorum_changes,
                 wrong_clock_banks,
@@ -174,7 +178,8 @@ impl LocalBanks {
         ))
     }
 
-    /// Waits until every process of the banks that order honestly is ready, except workers with a wrong clock.
+    /// Waits until every process of the banks that order honestly is ready, except workers with a wrong clock. Then
+    /// limits the links.
     pub async fn wait_until_ready(&self, devnet: &Devnet) -> Result<()> {
         let _progress = start_progress("Waiting for the banks", None);
         let byzantine = self.state.lock().byzantine.clone();
@@ -188,7 +193,9 @@ impl LocalBanks {
             },
             check_alive,
         )
-        .await
+        .await?;
+        self.network.set_limits(self.link_limits);
+        Ok(())
     }
 
     /// Lists the role and the operating system's id of each running process.

@@ -1,12 +1,14 @@
-//! Delays and partitions the TCP links between local banks, without privileges.
+//! Delays, limits and partitions the TCP links between local banks, without privileges.
 //!
 //! Each bank is configured to reach each peer process through its own loopback proxy, so a proxy knows both ends of
 //! its link. A partition holds bytes back and closes nothing, which is what TCP shows when packets are dropped: the
 //! connection is silent, and its data arrives after the partition unless an end has closed it.
 
+use super::{AccessLinks, LinkLimits};
 use crate::harness_failure::{HarnessFailure, is_caused_by_bank};
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
+use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId};
 use std::{
     convert::Infallible,
@@ -14,7 +16,7 @@ use std::{
     net::{Ipv4Addr, SocketAddr},
     panic::AssertUnwindSafe,
     pin::pin,
-    sync::LazyLock,
+    sync::{Arc, LazyLock},
     time::Duration,
 };
 use tokio::{
@@ -38,6 +40,9 @@ static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
     runtime.expect("cannot start the threads of the network emulator")
 });
 
+/// The origin of the times of [`AccessLinks`].
+static START_TIME: LazyLock<Instant> = LazyLock::new(Instant::now);
+
 /// The group of each bank. A bank without a group reaches every bank.
 type Groups = [Option<usize>; BANK_COUNT];
 
@@ -45,6 +50,7 @@ type Groups = [Option<usize>; BANK_COUNT];
 #[derive(Default)]
 pub struct NetworkEmulator {
     groups: watch::Sender<Groups>,
+    access_links: Arc<Mutex<AccessLinks>>,
     /// Set when a link fails.
     pub failure: HarnessFailure,
     proxies: JoinSet<()>,
@@ -69,7 +75,7 @@ impl NetworkEmulator {
         round_trip: Duration,
         target: SocketAddr,
     ) {
-        let link = Link { banks, delay: round_trip / 2, groups: self.groups.subscribe() };
+        let link = self.create_link(banks, round_trip / 2);
         let failure = self.failure.clone();
         let proxy = AssertUnwindSafe(link.accept_connections(listener, target));
         let record_failure = async move {
@@ -77,6 +83,15 @@ impl NetworkEmulator {
             failure.record_cause(format!("the emulated link from bank {source} to bank {destination}: {error}"));
         };
         self.proxies.spawn_on(record_failure, RUNTIME.handle());
+    }
+
+    fn create_link(&self, banks: [BankId; 2], delay: Duration) -> Link {
+        Link { banks, delay, groups: self.groups.subscribe(), access_links: self.access_links.clone() }
+    }
+
+    /// Replaces the limits of all banks' links.
+    pub fn set_limits(&self, limits: [LinkLimits; BANK_COUNT]) {
+        self.access_links.lock().limits = limits;
     }
 
     /// Stops traffic between banks of different `groups`, replacing any earlier partition.
@@ -90,6 +105,7 @@ struct Link {
     banks: [BankId; 2],
     delay: Duration,
     groups: watch::Receiver<Groups>,
+    access_links: Arc<Mutex<AccessLinks>>,
 }
 
 impl Link {
@@ -134,14 +150,14 @@ impl Link {
         let ((client_reader, client_writer), (server_reader, server_writer)) = (client.split(), server.split());
         tokio::try_join!(
             self.clone().relay_bytes(first_bytes.as_slice().chain(client_reader), server_writer),
-            self.relay_bytes(server_reader, client_writer)
+            Self { banks: [self.banks[1], self.banks[0]], ..self }.relay_bytes(server_reader, client_writer)
         )?;
         Ok(())
     }
 
     async fn relay_bytes(mut self, mut reader: impl AsyncRead + Unpin, mut writer: WriteHalf<'_>) -> io::Result<()> {
         let (sender, mut receiver) = mpsc::channel::<(Instant, Bytes)>(MAX_QUEUED_READS);
-        let delay = self.delay;
+        let link = self.clone();
         let read = async move {
             let mut buffer = BytesMut::with_capacity(READ_BUFFER_SIZE);
             loop {
@@ -150,7 +166,10 @@ impl Link {
                 if !matches!(result, Ok(1..)) {
                     return Ok(result);
                 }
-                sender.send((Instant::now() + delay, buffer.split().freeze())).await.map_err(io::Error::other)?;
+                sender
+                    .send((link.compute_delivery_time(buffer.len()), buffer.split().freeze()))
+                    .await
+                    .map_err(io::Error::other)?;
                 if buffer.capacity() < MIN_READ_SIZE {
                     buffer.reserve(READ_BUFFER_SIZE);
                 }
@@ -170,6 +189,16 @@ impl Link {
         // After a reset, the other direction must not wait for a paused process to close its end.
         let (read_result, ()) = tokio::try_join!(read, write)?;
         read_result.map(drop)
+    }
+
+    /// A bank's link to its own object store has no limit.
+    fn compute_delivery_time(&self, size: usize) -> Instant {
+        let route @ [source, destination] = self.banks.map(BankId::to_index);
+        if source == destination {
+            return Instant::now() + self.delay;
+        }
+        let mut links = self.access_links.lock();
+        *START_TIME + links.compute_arrival_time(route, size, START_TIME.elapsed(), self.delay, &mut rand::rng())
     }
 
     async fn wait_until_reachable(&mut self) -> io::Result<()> {
@@ -226,6 +255,14 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn counts_each_direction_for_its_sender() {
+        let mut emulator = NetworkEmulator::default();
+        let mut stream = connect_to_echo_server(&mut emulator, BANKS[0], BANKS[1]).await;
+        exchange_byte(&mut stream).await;
+        assert_eq!([0, 1, 2].map(|index| emulator.access_links.lock().count_bytes(index)), [[67; 2], [67; 2], [0; 2]]);
+    }
+
+    #[tokio::test]
     async fn holds_traffic_between_groups_until_the_partition_ends() {
         let mut emulator = NetworkEmulator::default();
         let mut crossing = connect_to_echo_server(&mut emulator, BANKS[0], BANKS[2]).await;
@@ -258,7 +295,7 @@ mod tests {
     async fn create_relay_input(emulator: &NetworkEmulator) -> (TcpStream, TcpStream, Link) {
         let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let link = Link { banks: [BANKS[0], BANKS[1]], delay: Duration::ZERO, groups: emulator.groups.subscribe() };
+        let link = emulator.create_link([BANKS[0], BANKS[1]], Duration::ZERO);
         (client, listener.accept().await.unwrap().0, link)
     }
 

@@ -135,7 +135,7 @@ async fn catches_up_under_load() {
 async fn settles_payments_with_two_wrong_clocks() {
     let mut workload = create_workload(3, 100, &[]);
     workload.impairments = [(BANKS[0], 5_000), (BANKS[1], -60_000)]
-        .map(|(bank, clock_offset_ms)| Impairment { banks: vec![bank], clock_offset_ms, sync_delay_ms: 0 })
+        .map(|(bank, clock_offset_ms)| Impairment { banks: vec![bank], clock_offset_ms, ..Impairment::default() })
         .into();
     assert_eq!(run_workload(workload).await.total.deadline_miss_count, 0);
 }
