@@ -56,7 +56,9 @@ impl Keys {
         expiry_seconds: u64,
         entropy: [u8; 32],
     ) -> PaymentRequest {
-        let mut tag = NoteTag(*self.derive_key("request-name", &(entropy, ledger_id, amount, &memo, expiry_seconds)));
+        let secret = self.derive_key("request-name", &(entropy, ledger_id, amount, &memo, expiry_seconds));
+        // Versions up to 0.3.0 refuse a URI with a nonce, and 80 random bits need none.
+        let RequestTag(mut tag) = RequestTag::from_secret(&secret);
         let suffix = self.derive_secret_suffix(&tag);
         tag.0[DERIVED_BYTES].copy_from_slice(&suffix);
         let ledger_prefix = get_ledger_prefix(ledger_id);
@@ -204,6 +206,14 @@ mod tests {
     use super::*;
     use proptest::prelude::*;
     use septet_crypto::AccountId;
+
+    #[test]
+    fn issues_only_the_parameters_that_earlier_versions_accept() {
+        let (keys, memo) = (Keys::derive(&[1; 64], septet_crypto::BankId::ALL[0]), "m".parse().unwrap());
+        let uri = keys.create_request(&LedgerId(Default::default()), Some(Amount(1)), memo, 2, [3; 32]).to_string();
+        let names = uri.split(['?', '&']).skip(1).map(|parameter| parameter.split_once('=').unwrap().0);
+        assert_eq!(Vec::from_iter(names), ["minor_units", "memo", "expires", "tag", "ledger", "checksum"]);
+    }
 
     proptest! {
         #[test]

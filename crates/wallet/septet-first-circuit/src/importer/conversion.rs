@@ -6,7 +6,7 @@ use septet_account::{
     Delivery, FirstCircuitHistory, HistoryEntry, ImportedNote, ImportedNoteStatus, Instruction, Keys, Ledger, Memo,
     PaymentId, PaymentLabel, ReceivedKind, ReceivedPayment, Recipient, SentPayment, Terms,
 };
-use septet_crypto::{Address, Amount, EscrowPoint, Note, derive_account_tag};
+use septet_crypto::{Address, Amount, EscrowPoint, derive_account_tag};
 use septet_ledger::{Genesis, NoteTag, view::BucketEntry};
 
 /// What the wallet takes from the importer.
@@ -127,14 +127,13 @@ impl Importer {
 
     fn create_result(&self, keys: &Keys, genesis: &Genesis, escrow_key: EscrowPoint) -> ImportResult {
         let findings = &self.findings;
-        let convert_note = |status: ImportedNoteStatus| {
-            move |(&position, &note): (&u64, &Note)| {
-                let is_exposed = status == ImportedNoteStatus::Unseen && self.exposed_positions.contains(&position);
-                ImportedNote { note, position, status: if is_exposed { ImportedNoteStatus::Exposed } else { status } }
-            }
-        };
-        let unspent_notes = findings.notes.iter().map(convert_note(ImportedNoteStatus::Unseen));
-        let spent_notes = findings.spent_notes.iter().map(convert_note(ImportedNoteStatus::Spent));
+        let unspent_notes = findings.notes.iter().map(|(&position, &note)| {
+            let is_exposed = self.exposed_positions.contains(&position) || (note.is_registered && self.has_other_copy);
+            let status = if is_exposed { ImportedNoteStatus::Exposed } else { ImportedNoteStatus::Unseen };
+            ImportedNote { note, position, status }
+        });
+        let status = ImportedNoteStatus::Spent;
+        let spent_notes = findings.spent_notes.iter().map(|(&position, &note)| ImportedNote { note, position, status });
         let entries = findings.entries.iter().filter(|(key, _)| !self.taken_keys.contains(key));
         let history = FirstCircuitHistory {
             notes: unspent_notes.chain(spent_notes).collect(),

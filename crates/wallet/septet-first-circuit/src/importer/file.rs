@@ -178,6 +178,7 @@ impl WalletFile {
 
         let mut importer = Importer {
             is_restoring: leading.is_restoring,
+            has_other_copy: leading.is_restoring,
             height: Height(leading.height.0 & HEIGHT_MASK),
             synced_note_count: leading.synced_note_count,
             synced_time_ms: leading.synced_time_ms.unwrap_or_default(),

@@ -59,6 +59,7 @@ impl Importer {
 
     /// Assumes that another copy of the wallet has issued as many requests as it could, at any time.
     pub(crate) fn start_restore(&mut self) {
+        self.has_other_copy = true;
         if !std::mem::replace(&mut self.is_restoring, true) {
             (self.recorded_request_count..self.watched_request_count).for_each(|index| self.watch_request(index, 0));
         }

@@ -72,6 +72,8 @@ pub struct Importer {
     pub(crate) is_retired: bool,
     /// Whether another copy of the wallet may have issued requests or made payments that the importer lacks.
     pub(crate) is_restoring: bool,
+    /// Whether another copy of the wallet may have shown banks the nullifier of a flagged note.
+    pub(crate) has_other_copy: bool,
     /// The time of the ledger's newest restart when the importer last compared its state with the ledger.
     pub(crate) verified_restart_time_ms: Option<u64>,
     /// The highest certified height seen.

@@ -102,6 +102,7 @@ fn finds_the_same_notes_in_any_order_and_with_repetitions() {
         let result = ledger.take_result(&mut Importer::from_bytes(&importer.to_bytes()).unwrap());
         assert_eq!(list_unspent_notes(&result), expected, "{indexes:?}");
         assert_eq!((result.history.notes.len(), result.history.entries.len()), (5, 3), "{indexes:?}");
+        assert!(result.history.notes.iter().all(|note| note.status != ImportedNoteStatus::Unseen), "{indexes:?}");
         assert!(result.is_registered && importer.expected_positions.is_empty(), "{indexes:?}");
     }
 }
