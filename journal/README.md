@@ -114,14 +114,14 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [private-reads](private-reads.md) | Why wallets read the ledger from three banks at once. |
 | [unlinkable-reads](unlinkable-reads.md) | How the names of tables linked a wallet's requests, and the remedy. |
 | [repeated-tags](repeated-tags.md) | Copied tags, first syncs, and the observer that measures leaks. |
-| [request-nonce](request-nonce.md) | Why each payment request has a random nonce. |
+| [request-nonce](request-nonce.md) | Why numbered payment requests needed a random nonce. |
 | [note-merging](note-merging.md) | How a wallet merges many notes. |
 | [shop-server](shop-server.md) | The long-running wallet of a shop. |
 | [wallet-latency](wallet-latency.md) | Where the time of a wallet command goes. |
 | [wallet-sessions](wallet-sessions.md) | Whole wallets under load and faults. |
 | [wallet-profiles](wallet-profiles.md) | Profiles of the wallet's missed targets. |
 | [wallet-halts](wallet-halts.md) | Why syncs and restores did not end on large ledgers. |
-| [wallet-importer](wallet-importer.md) | What a wallet with account states must import from today's files. |
+| [wallet-importer](wallet-importer.md) | How a wallet migrates from the first circuit. |
 | [wallet-sync](wallet-sync.md) | The first design of sync and restore, which private reads replaced. |
 | [wallet-cohorts](wallet-cohorts.md) | The first design that hid an account in a wallet's requests, which private reads replaced. |
 | [wallet-core](wallet-core.md) | The core of a wallet with account states, which does no I/O. |

@@ -8,7 +8,7 @@ A model that wrote none of these changes reviewed them. It is no audit. What nam
 |---|---|
 | A restart that replaces another can have the higher root, and clients then kept lost blocks | [Fixed](bugs/fixed/replaced-restart-keeps-its-blocks.md) |
 | Three banks that start on copies of `data/` stop the ledger, and the warning named no way out | The warning names `recovery restart`. The case `moved_data_of_three_banks` shows that it resumes the ledger with its payments |
-| A wallet misses a loss from before restart links | [Open](bugs/open/upgraded-wallet-keeps-state-of-lost-blocks.md), now with a case. Requiring a recovery of every converted file would fail each wallet's first payment after the upgrade, and show banks all their histories |
+| A wallet misses a loss from before restart links | [Fixed later](bugs/fixed/upgraded-wallet-keeps-state-of-lost-blocks.md), now with a case. Requiring a recovery of every converted file would fail each wallet's first payment after the upgrade, and show banks all their histories |
 | A certificate that such a loss left valid halts validators | [Fixed](bugs/fixed/certificate-lost-before-upgrade-halts-validators.md) |
 | The specification promised no loss with four lost disks, without requiring the other banks to be honest | Corrected |
 | Restoring sealed logs twice repeats a restart's id, since they hold the times of the consents. Logs of 0.1.0 are sealed with the time 0 | Stated in the specification. It needs all seven banks to lose the link too |

@@ -44,4 +44,4 @@ A lost batch only logged a warning, and a store whose block log ended below its 
 
 The validator's superseded checkpoints and its ranking of chunks by time; the wallet's checkpoint summary, searched prefix, frontier read and lost-commit test; the shop's check of its newest sale. The wallet still refuses to merge certified tree nodes that contradict its own, since that would corrupt its paths.
 
-The price is that a loss under version 0.3.0, which has no link, is no longer guessed by a wallet that first syncs after its upgrade. See [that entry](bugs/open/upgraded-wallet-keeps-state-of-lost-blocks.md).
+The price is that a loss under version 0.3.0, which has no link, is no longer guessed by a wallet that first syncs after its upgrade. See [that entry](bugs/fixed/upgraded-wallet-keeps-state-of-lost-blocks.md).

@@ -171,14 +171,12 @@ async fn spends_every_credited_note() {
     let network = Network::start().await;
     let user = User::create(&network, 0).await;
     let requests = user.create_requests(2).await;
-    assert!(!user.open_first_circuit_wallet().wait_for_notes(Duration::from_millis(100)).await.unwrap());
     let output = create_output(&requests[0], 100, 100);
     let overstated = create_output(&requests[0], 1, 1_000_000);
     let copied = OutputNote { commitment: overstated.commitment, ..output };
     network
         .commit_outputs(&[output, output, create_output(&requests[1], 100, 100), overstated, copied].map(Some))
         .await;
-    assert!(user.open_first_circuit_wallet().wait_for_notes(TIMEOUT).await.unwrap());
     assert_eq!(user.sync_balance().await, "3.00");
     let withdrawal = user.run_command(&["withdraw", "--amount", "3", "--beneficiary", "DE02120300000000202051"]).await;
     assert_eq!(withdrawal["balance"]["available"], "0.00");

@@ -91,11 +91,6 @@ impl User {
         Wallet::open(&self.get_path("septet-wallet"), PASSPHRASE, options).unwrap()
     }
 
-    /// Fails for the wallets that this version creates. Only the tests that have yet to be ported call it.
-    pub fn open_first_circuit_wallet(&self) -> septet_first_circuit::Wallet {
-        septet_first_circuit::Wallet::open(&self.get_path("septet-wallet"), PASSPHRASE).unwrap()
-    }
-
     pub fn get_address(&self) -> Address {
         WalletReader::open(&self.get_path("septet-wallet"), PASSPHRASE).unwrap().get_address()
     }

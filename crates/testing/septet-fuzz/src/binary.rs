@@ -7,10 +7,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use group::Group as _;
 use rand::Rng as _;
 use rand_chacha::ChaCha8Rng;
+use septet_account::Receipt;
 use septet_api::reads::{ReadRequest, ReadResponse};
 use septet_crypto::{BankId, SealedBytes, SigningKey, decode, encode};
 use septet_escrow::{BadShareEvidence, Dealing};
-use septet_first_circuit::{Receipt, fuzzing::WalletContent};
+use septet_first_circuit::{Importer, WalletFile};
 use septet_ledger::{
     AccountBody, CertifiedRestart, ChainLink, CommitCertificate, Operation, Payment, ProvenOperation, SweepBody,
     batch::{Batch, BatchBuilder, BatchKind},
@@ -52,7 +53,12 @@ pub const DECODERS: &[Decoder] = &[
     describe_type::<BadShareEvidence>("bad_share_evidence"),
     describe_type::<Receipt>("receipt"),
     describe_type::<SealedBytes>("wallet_envelope"),
-    describe_type::<WalletContent>("wallet_content"),
+    Decoder {
+        name: "earlier_wallet_file",
+        check_input: |input| decode::<WalletFile>(input).is_ok(),
+        generate_input: generate_encoding::<WalletFile>,
+    },
+    describe_type::<Importer>("importer"),
     describe_type::<septet_account::fuzzing::StoredValue>("account_record"),
     describe_type::<septet_account::fuzzing::Plaintext>("account_plaintext"),
     describe_type::<septet_account::fuzzing::SnapshotContent>("account_snapshot"),

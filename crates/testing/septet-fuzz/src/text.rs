@@ -9,10 +9,10 @@ use std::{
 use borsh::BorshDeserialize;
 use rand::RngExt as _;
 use rand_chacha::ChaCha8Rng;
+use septet_account::PaymentRequest;
 use septet_api::{ApiError, ErrorCode, WalletQuery};
 use septet_config::{BankConfig, BankHosts, BankLayout};
 use septet_crypto::{AccountId, Address};
-use septet_first_circuit::PaymentRequest;
 use septet_fixtures::create_genesis_content;
 use septet_ledger::{
     Beneficiary, Currency, Genesis, GenesisContent, PaymentReference, ReturnClaim, WithdrawalClaim,

@@ -1,37 +1,22 @@
-//! A wallet that trusts no two banks, pays exactly once, and is recoverable from its seed.
+//! Reads the wallet files of earlier versions, and finds an account's notes and payments of the first circuit.
 //!
-//! [`Wallet`] is the entry point, and `examples/pay.rs` is a complete program. `docs/protocol/wallets.md` specifies
-//! the keys, tags and ciphertexts.
+//! It makes no proof. A caller repeats [`Importer::fetch_horizon`], [`Importer::start_sync`], [`ImportSync::run_step`] and
+//! [`ImportSync::take_result`]. `docs/protocol/wallets.md` specifies the keys, the tags and the change records.
 
-mod account;
-mod error;
-mod freeze;
-#[doc(hidden)]
-pub mod fuzzing;
-mod importer;
-mod instruction;
-mod keys;
-mod migration;
-mod note_encryption;
-mod payment_delay;
-mod planner;
+mod conversion;
+mod discovery;
+mod file;
+mod horizon;
+mod lookup;
+mod records;
+mod requests;
 mod state;
-mod storage;
-mod wallet;
+mod sync;
+#[cfg(test)]
+mod tests;
 
-pub use account::{Account, Balance, Prover};
-pub use error::WalletError;
-pub use importer::{FILE_VERSIONS, Horizon, ImportResult, ImportSync, Importer, SyncScope, WalletFile};
-pub use instruction::{Destination, Instruction, Transfer};
-pub use septet_account::{
-    MAX_REQUEST_LIFETIME, Memo, Mnemonic, Payee, PaymentGroup, PaymentId, PaymentRequest, Receipt, RequestFingerprint,
-    RequestTag, derive_home_bank, generate_mnemonic, generate_mnemonic_for_bank, parse_mnemonic,
-};
-pub use septet_wallet_network::{Banks, ConnectionSettings, DelayHandler, reads, settlement};
-pub use state::{Event, HistoryEntry};
-pub use wallet::{
-    FingerprintedEntry, Progress, ProgressHandler, RequestMonitor, ReservedRequest, RestoreHandler, SettledPayment,
-    SyncOptions, SyncReport, Wallet,
-};
-
-type Result<T, E = WalletError> = std::result::Result<T, E>;
+pub use conversion::ImportResult;
+pub use file::{FILE_VERSIONS, WalletFile};
+pub use horizon::Horizon;
+pub use state::Importer;
+pub use sync::{ImportSync, SyncScope};

@@ -117,17 +117,6 @@ impl Banks {
         *self.position.lock()
     }
 
-    /// Records that stored data depends on the block at `position`.
-    pub fn add_position(&self, position: BlockPosition) {
-        let committees = self.get_committees();
-        raise_position(&mut self.position.lock(), position, &committees);
-    }
-
-    /// Records that the wallet has discarded all that it had read.
-    pub fn reset_position(&self) {
-        *self.position.lock() = BlockPosition::default();
-    }
-
     /// Fails with [`NetworkError::LostBlocks`] if a known restart has lost a block that the wallet has seen.
     pub fn require_kept_blocks(&self) -> Result<()> {
         if self.get_position().is_lost(&self.get_committees()) { Err(NetworkError::LostBlocks) } else { Ok(()) }

@@ -3,7 +3,6 @@
 mod collection;
 mod committees;
 mod failures;
-mod long_poll;
 mod operations;
 mod schedule;
 mod shared_read;

@@ -8,10 +8,8 @@ mod cover;
 mod keys;
 mod lookup_key;
 mod notes;
-mod request_poll;
 mod status;
 
-pub use change::Change;
 pub(crate) use change::{SUBTREE_TIMEOUT, is_busy};
 pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};

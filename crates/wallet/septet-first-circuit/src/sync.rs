@@ -1,10 +1,10 @@
 //! Reads the account's outputs at the banks, in steps after each of which the caller can store the importer.
 
-use super::ImportResult;
-use super::discovery::Discovery;
-use super::horizon::Horizon;
-use super::lookup::Lookup;
-use super::state::{Importer, Watch};
+use crate::ImportResult;
+use crate::discovery::Discovery;
+use crate::horizon::Horizon;
+use crate::lookup::Lookup;
+use crate::state::{Importer, Watch};
 use septet_account::{Keys, RequestTag};
 use septet_api::reads::WINDOW_SIZE;
 use septet_crypto::{TILE_WIDTH, derive_account_tag};

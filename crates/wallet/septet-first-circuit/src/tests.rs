@@ -1,9 +1,9 @@
 //! The rules that need days of ledger time, or outputs that the archives of the releases lack.
 
-use super::discovery::Discovery;
-use super::records::{ChangeRecord, Destination, Salt, Transfer, derive_change_tag, derive_escrow_randomness};
-use super::state::{Importer, Watch};
-use super::{ImportResult, WalletFile};
+use crate::discovery::Discovery;
+use crate::records::{ChangeRecord, Destination, Salt, Transfer, derive_change_tag, derive_escrow_randomness};
+use crate::state::{Importer, Watch};
+use crate::{ImportResult, WalletFile};
 use septet_account::{
     HistoryEntry, ImportedNoteStatus, Keys, Memo, PaymentId, PaymentRequest, encrypt_note, seal_content,
 };

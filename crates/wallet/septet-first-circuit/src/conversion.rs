@@ -1,7 +1,7 @@
 //! Converts the importer's findings into the inputs of the wallet's core.
 
-use super::records::{Destination, Entry, Event, PendingPayment, Transfer, derive_escrow_randomness};
-use super::state::{FileState, Findings, Importer};
+use crate::records::{Destination, Entry, Event, PendingPayment, Transfer, derive_escrow_randomness};
+use crate::state::{FileState, Findings, Importer};
 use septet_account::{
     Delivery, FirstCircuitHistory, HistoryEntry, ImportedNote, ImportedNoteStatus, Instruction, Keys, Ledger, Memo,
     PaymentId, PaymentLabel, ReceivedKind, ReceivedPayment, Recipient, SentPayment, Terms,

@@ -144,7 +144,7 @@ mod tests {
             keys.derive_element("change-blinding", &Salt::default()).to_string(),
             derive_escrow_randomness(&keys, &Salt::default()).derive_ephemeral_key().to_string(),
         ];
-        let document = include_str!("../../../../../docs/protocol/wallets.md");
+        let document = include_str!("../../../../docs/protocol/wallets.md");
         assert!(values.iter().all(|value| document.contains(value)), "{values:#?}");
     }
 }

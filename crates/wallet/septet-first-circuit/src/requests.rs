@@ -1,6 +1,6 @@
 //! The numbered requests of versions up to 0.3.0, whose tags derive from the seed and an index.
 
-use super::state::{Importer, Watch};
+use crate::state::{Importer, Watch};
 use septet_account::{Keys, MAX_REQUEST_LIFETIME, RequestTag};
 use septet_crypto::LedgerId;
 use septet_ledger::NoteTag;
@@ -57,11 +57,16 @@ impl Importer {
         self.request_deadlines_ms.entry(index).or_insert(u64::MAX);
     }
 
+    /// Looks up the indexes that the ledger does not show as issued, at least from position `start`.
+    pub(crate) fn watch_unrecorded_requests(&mut self, start: u64) {
+        (self.recorded_request_count..self.watched_request_count).for_each(|index| self.watch_request(index, start));
+    }
+
     /// Assumes that another copy of the wallet has issued as many requests as it could, at any time.
     pub(crate) fn start_restore(&mut self) {
         self.has_other_copy = true;
         if !std::mem::replace(&mut self.is_restoring, true) {
-            (self.recorded_request_count..self.watched_request_count).for_each(|index| self.watch_request(index, 0));
+            self.watch_unrecorded_requests(0);
         }
         self.watch_requests(self.recorded_request_count.saturating_add(REQUEST_GAP_LIMIT), 0);
     }

@@ -1,8 +1,8 @@
 //! Decodes the plaintext of wallet files 2 to 5. Version 0.1.0 wrote format 2, 0.2.0 format 3, and 0.3.0 format 4.
 
-use super::records::{Entry, EntryKey, PendingPayment, SentAttempt, Transfer};
-use super::requests::REQUEST_GAP_LIMIT;
-use super::state::{FileState, Findings, Importer, Watch};
+use crate::records::{Entry, EntryKey, PendingPayment, SentAttempt, Transfer};
+use crate::requests::REQUEST_GAP_LIMIT;
+use crate::state::{FileState, Findings, Importer, Watch};
 use borsh::BorshDeserialize;
 use septet_account::{PaymentId, PaymentRequest, RequestFingerprint};
 use septet_crypto::{BankId, DecodeError, FreezeRoot, GapWitness, LedgerId, Note, PartialNoteTree, ShardSlots};
@@ -17,8 +17,6 @@ pub const FILE_VERSIONS: RangeInclusive<u8> = 2..=5;
 
 /// Format 2 has a committee epoch above these bits of the height, and format 3 can have inherited it.
 const HEIGHT_MASK: u64 = (1 << 48) - 1;
-/// No wallet has issued this many requests, each of which has a watch.
-const MAX_REQUEST_COUNT: u32 = 1 << 26;
 
 // The values that only the earlier wallet needed.
 type Paths = (PartialNoteTree, u64);
@@ -118,32 +116,35 @@ pub struct WalletFile {
     pub importer: Importer,
 }
 
-fn read_value<T: BorshDeserialize>(remainder: &mut &[u8]) -> io::Result<T> {
-    T::deserialize(remainder)
+fn read_value<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
+    T::deserialize_reader(reader)
 }
 
 /// Skips the note paths and the state of the private reads, and returns the parameters among them.
-fn read_parameters(version: u8, remainder: &mut &[u8]) -> io::Result<Option<PublicParameters>> {
+fn read_parameters(version: u8, reader: &mut impl io::Read) -> io::Result<Option<PublicParameters>> {
     if version == 2 {
-        return read_value::<(PartialNoteTree, Version2Cohort)>(remainder).map(|_| None);
+        return read_value::<(PartialNoteTree, Version2Cohort)>(reader).map(|_| None);
     }
-    let (_, _, parameters) = read_value::<(Paths, Cohort, _)>(remainder)?;
+    let (_, _, parameters) = read_value::<(Paths, Cohort, _)>(reader)?;
     if version == 3 {
-        read_value::<Version3Delay>(remainder)?;
+        read_value::<Version3Delay>(reader)?;
     } else {
-        read_value::<Delay>(remainder)?;
+        read_value::<Delay>(reader)?;
     }
-    read_value::<BTreeSet<(u32, NullifierPrefix)>>(remainder).map(|_| parameters)
+    read_value::<BTreeSet<(u32, NullifierPrefix)>>(reader).map(|_| parameters)
 }
 
-fn read_trailing_fields(version: u8, remainder: &mut &[u8]) -> io::Result<(Version4Fields, Recovery, Version5Fields)> {
+fn read_trailing_fields(
+    version: u8,
+    reader: &mut impl io::Read,
+) -> io::Result<(Version4Fields, Recovery, Version5Fields)> {
     Ok(match version {
         4 => {
-            let (fields, _, recovery) = read_value::<(_, Version4Position, _)>(remainder)?;
+            let (fields, _, recovery) = read_value::<(_, Version4Position, _)>(reader)?;
             (fields, recovery, Version5Fields::default())
         }
         5 => {
-            let (fields, _, recovery, added_fields) = read_value::<(_, BlockPosition, _, _)>(remainder)?;
+            let (fields, _, recovery, added_fields) = read_value::<(_, BlockPosition, _, _)>(reader)?;
             (fields, recovery, added_fields)
         }
         _ => Default::default(),
@@ -153,9 +154,6 @@ fn read_trailing_fields(version: u8, remainder: &mut &[u8]) -> io::Result<(Versi
 impl WalletFile {
     /// Decodes the `plaintext` of a file whose first byte is `version`.
     pub fn decode(version: u8, plaintext: &[u8]) -> Result<Self, DecodeError> {
-        if !FILE_VERSIONS.contains(&version) {
-            return Err(DecodeError::new(format!("the wallet file has format {version}, expected 2 to 5")));
-        }
         let mut remainder = plaintext;
         let file = Self::read_fields(version, &mut remainder).map_err(DecodeError::new)?;
         if !remainder.is_empty() {
@@ -164,20 +162,20 @@ impl WalletFile {
         Ok(file)
     }
 
-    fn read_fields(version: u8, remainder: &mut &[u8]) -> io::Result<Self> {
-        let (seed_phrase, seed) = (Zeroizing::new(read_value(remainder)?), Zeroizing::new(read_value(remainder)?));
-        let (ledger_id, home_bank, leading): (_, _, LeadingFields) = read_value(remainder)?;
-        let parameters = read_parameters(version, remainder)?;
-        let common: CommonFields = read_value(remainder)?;
-        let (added, recovery, last) = read_trailing_fields(version, remainder)?;
-        let (issued_count, recorded_count) = (common.issued_request_count, common.recorded_request_count);
-        if recorded_count > issued_count || issued_count > MAX_REQUEST_COUNT {
-            let cause = format!("the wallet has issued {issued_count} requests and recorded {recorded_count}");
-            return Err(DecodeError::new(cause).into());
+    fn read_fields(version: u8, reader: &mut impl io::Read) -> io::Result<Self> {
+        if !FILE_VERSIONS.contains(&version) {
+            return Err(DecodeError::new(format!("the wallet file has format {version}, expected 2 to 5")).into());
         }
+        let (seed_phrase, seed) = (Zeroizing::new(read_value(reader)?), Zeroizing::new(read_value(reader)?));
+        let (ledger_id, home_bank, leading): (_, _, LeadingFields) = read_value(reader)?;
+        let parameters = read_parameters(version, reader)?;
+        let common: CommonFields = read_value(reader)?;
+        let (added, recovery, last) = read_trailing_fields(version, reader)?;
+        let (issued_count, recorded_count) = (common.issued_request_count, common.recorded_request_count);
+        let has_lost_blocks = recovery.phase == RecoveryPhase::Required;
 
         let mut importer = Importer {
-            is_restoring: leading.is_restoring,
+            is_restoring: leading.is_restoring || has_lost_blocks,
             has_other_copy: leading.is_restoring,
             height: Height(leading.height.0 & HEIGHT_MASK),
             synced_note_count: leading.synced_note_count,
@@ -192,7 +190,7 @@ impl WalletFile {
             },
             watches: common.watches,
             recorded_request_count: recorded_count,
-            watched_request_count: recorded_count,
+            watched_request_count: issued_count.saturating_add(REQUEST_GAP_LIMIT),
             request_deadlines_ms: common.request_deadlines_ms,
             issued_requests: added.issued_requests,
             aliases: added.aliases.into_keys().collect(),
@@ -204,16 +202,13 @@ impl WalletFile {
         };
         // Another copy of the wallet may have issued the unrecorded indexes, with any lifetime.
         importer.request_deadlines_ms.split_off(&recorded_count);
-        importer.watch_requests(issued_count + REQUEST_GAP_LIMIT, leading.synced_note_count);
         common.pending.iter().for_each(|pending| importer.add_pending_payment(pending));
         let reported = importer.findings.entries.iter().filter(|(key, _)| !added.unreported_keys.contains(key));
         let reported_entries = reported.map(|(&(_, is_incoming), entry)| (entry.reference, is_incoming)).collect();
-        if recovery.phase == RecoveryPhase::Required {
-            importer.discard_ledger_state();
-        }
 
         importer.file_state = Some(FileState {
             escrow_key: parameters.and_then(|parameters| parameters.escrow_key),
+            has_lost_blocks,
             pending: common.pending,
             expired: common.expired,
             lost_entries: recovery.lost_entries,
@@ -232,6 +227,13 @@ impl WalletFile {
             reported_entries,
             importer,
         })
+    }
+}
+
+/// Reads the format's number and the plaintext, for `septet-fuzz`.
+impl BorshDeserialize for WalletFile {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        Self::read_fields(read_value(reader)?, reader)
     }
 }
 

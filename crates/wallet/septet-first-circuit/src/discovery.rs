@@ -1,10 +1,10 @@
 //! How the outputs on the ledger change the importer's state. They may arrive in any order, and more than once.
 
-use super::records::{
+use crate::records::{
     ChangeRecord, Destination, Entry, Event, SentAttempt, derive_change_tag, derive_escrow_randomness,
 };
-use super::requests::RequestTags;
-use super::state::{Importer, Watch, is_public_note};
+use crate::requests::RequestTags;
+use crate::state::{Importer, Watch, is_public_note};
 use rayon::prelude::*;
 use septet_account::{Keys, Memo, NoteContent, RequestTag};
 use septet_crypto::{Amount, EscrowKeystream, EscrowPoint, LedgerId, Note, Nullifier};

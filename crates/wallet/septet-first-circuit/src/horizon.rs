@@ -1,6 +1,6 @@
 //! The part of the ledger that one sync covers, and whether the ledger still has all that the importer has seen.
 
-use super::state::{Importer, Watch};
+use crate::state::{Importer, Watch};
 use septet_api::reads::PathRow;
 use septet_crypto::EscrowPoint;
 use septet_ledger::view::{BucketEntry, LedgerStatus};
@@ -77,10 +77,14 @@ impl Importer {
         };
         let restart_time_ms = banks.get_committees().get_restart_time_ms();
         if self.verified_restart_time_ms != Some(restart_time_ms) {
-            if self.has_lost_blocks(banks, &horizon).await? {
+            let is_known_loss = self.verified_restart_time_ms.is_none()
+                && self.file_state.as_ref().is_some_and(|file_state| file_state.has_lost_blocks);
+            if is_known_loss || self.has_lost_blocks(banks, &horizon).await? {
                 self.discard_ledger_state();
             }
             self.rewind_unfinished_sync();
+            // A wallet file has no watch for the requests that another copy may have issued since its last sync.
+            self.watch_unrecorded_requests(self.synced_note_count);
             // The wallet has discarded every entry of which the restart's record does not show that it is kept.
             self.taken_keys.clear();
             self.verified_restart_time_ms = Some(restart_time_ms);

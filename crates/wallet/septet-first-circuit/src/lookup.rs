@@ -1,6 +1,6 @@
 //! Which tags the importer looks up, and from which positions.
 
-use super::state::{Importer, Watch};
+use crate::state::{Importer, Watch};
 use septet_api::reads::{MAX_TABLES, get_window, list_directories};
 use septet_wallet_network::reads::{KeyMatch, LookupKey, round_start};
 use std::collections::{BTreeMap, BTreeSet};
