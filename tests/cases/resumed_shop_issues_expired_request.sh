@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# docs/shop.md: a request "can be paid for 15 minutes", and the next 1,000 need no bank.
+# docs/shop.md: a request "can be paid for 15 minutes", and issuing one needs no bank.
 # The shop's machine is suspended for an hour: its process stops, and the time of day advances everywhere while
 # CLOCK_MONOTONIC does not. The till creates a sale before the banks are reachable again.
 # Expected: the customer can pay its request. CONTROL=1 leaves the hour out. Requires cc.

@@ -16,7 +16,7 @@ wait_for_banks 7 || abort_setup 'bank 7 is not ready'
 create_wallet shop
 nohup septet wallet --wallet shop serve --listen "127.0.0.1:$((base_port + 99))" </dev/null >/dev/null 2>shop.log &
 shop_pid=$!
-wait_until 90 has_shop_status '.reserved_request_count > 1000' || abort_setup 'the shop is not ready'
+wait_until 90 has_shop_status .is_ready || abort_setup 'the shop is not ready'
 
 [[ -n ${CONTROL-} ]] || kill -HUP "$shop_pid" "$bank_pid"
 if wait_until 10 has_exited "$shop_pid"; then

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** A frozen shop with an empty pool reserves again from the last index that it has issued.
 
-**Test.** The case `frozen_shop_stops_selling_after_30_days`.
+**Test.** None remains, because a shop no longer has a pool of requests.

@@ -20,9 +20,9 @@ async fn knows_every_sale_after_the_loss_of_its_directory() {
     shop.complete_sale("paid", 1_000, &customer).await;
     let withdrawal = shop.run_transfer("withdrawals/1", &json!({ "minor_units": 100 })).await;
     let open_request = shop.issue_request("open", 500).await;
-    // An update writes the database first, so the next wallet file follows a complete copy.
+    // Each update replaces the records, so the second from now on follows a complete copy.
     for _ in 0..2 {
-        let read_file = || fs::read(merchant.get_path("backup/wallet.bin")).unwrap();
+        let read_file = || fs::read(merchant.get_path("backup/records.sqlite")).unwrap();
         let previous_content = read_file();
         wait_until("the backup is updated", async || read_file() != previous_content).await;
     }

@@ -5,19 +5,19 @@ mod load;
 mod model;
 mod old_copies;
 
-use crate::common::wait_until;
+use crate::common::{retry_until_ok, wait_until};
 use crate::gateway::{Behavior, Exchange};
 use crate::network::Network;
 use crate::sessions::is_window;
-use crate::traffic::create_output;
+use crate::traffic::{create_note_output, set_output};
 use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
 use futures::{StreamExt as _, stream::FuturesUnordered};
 use reqwest::{Client, Method, RequestBuilder};
-use septet_api::endpoint::PAYMENTS;
-use septet_first_circuit::{Instruction, PaymentId, PaymentRequest};
-use septet_ledger::{OutputNote, Payment};
+use septet_api::ErrorCode;
+use septet_crypto::{Amount, Note};
+use septet_ledger::{OutputNote, ProvenOperation};
+use septet_wallet::{Instruction, PaymentId, PaymentRequest};
 use serde_json::{Value, json};
-use std::time::{Duration, Instant};
 use std::{collections::HashSet, fs, process::Stdio, sync::Arc};
 use tokio::io::{AsyncBufReadExt as _, BufReader};
 use tokio::process::{Child, Command};
@@ -42,6 +42,16 @@ impl Shop {
 
     fn create_command(user: &User, beneficiary: &str) -> Command {
         user.create_command(&["serve", "--listen", "127.0.0.1:0", "--beneficiary", beneficiary, "--json"])
+    }
+
+    /// Starts the server as the last arguments of the command `wrapper`, which must replace itself with it.
+    async fn start_wrapped(user: &User, wrapper: &[&str]) -> Self {
+        let direct_command = Self::create_command(user, "DE02120300000000202051").into_std();
+        let mut command = Command::new(wrapper[0]);
+        command.args(&wrapper[1..]).arg(direct_command.get_program()).args(direct_command.get_args());
+        command.current_dir(user.get_path("")).env_remove("SEPTET_WALLET").kill_on_drop(true);
+        command.envs(direct_command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        Self::start_command(command).await
     }
 
     async fn start_command(mut command: Command) -> Self {
@@ -77,19 +87,65 @@ impl Shop {
         self.get_object(&format!("{path}?wait_seconds=120")).await
     }
 
-    async fn wait_for_pool(&self) {
-        wait_until("the pool is full", async || {
-            self.get_object("status").await["reserved_request_count"].as_u64() > Some(64)
-        })
-        .await;
+    /// Waits until the wallet has all operations of its other copies, and the list has all payments before the start.
+    async fn wait_for_sync(&self) {
+        let is_listing = async || self.get_object("payments?after=P0-00000000").await["code"] == "not_found";
+        wait_until("the shop has synced", is_listing).await;
+    }
+
+    /// Issues the request `id` for 1.00, and returns it with the note of a payment.
+    async fn create_note(&self, id: usize) -> (PaymentRequest, Note) {
+        let response = self.put_object(&format!("requests/{id}"), &json!({ "minor_units": 100 })).await;
+        let uri = response["uri"].as_str().unwrap_or_else(|| panic!("request {id}: {response}"));
+        let request: PaymentRequest = uri.parse().unwrap();
+        let (owner, blinding) = (request.address.account_id, (id as u64).into());
+        (request, Note { owner, amount: Amount(100), is_registered: false, blinding })
     }
 
     /// Issues the request `id` for 1.00, and returns an output that pays it.
     async fn create_sale(&self, id: usize) -> Option<OutputNote> {
-        let request = self.put_object(&format!("requests/{id}"), &json!({ "minor_units": 100 })).await;
-        let uri = request["uri"].as_str().unwrap_or_else(|| panic!("request {id}: {request}"));
-        Some(create_output(&uri.parse().unwrap(), 100, 100))
+        let (request, note) = self.create_note(id).await;
+        Some(create_note_output(&request, note, 100))
     }
+
+    /// Starts a refund, kills the server before a bank has its payment, and returns that payment.
+    async fn intercept_refund(self, merchant: &User, path: &str, terms: &Value) -> ProvenOperation {
+        let (sender, receiver) = std::sync::mpsc::channel();
+        self.wait_for_sync().await;
+        merchant.gateways.set_policy(move |exchange| {
+            exchange.is_submission().then(|| sender.send(exchange.body.clone()));
+            drop_submissions(exchange)
+        });
+        self.put_object(path, terms).await;
+        let body = retry_until_ok(async || receiver.try_recv()).await;
+        self.kill_process().await;
+        // The payment goes to three banks, so its other requests may still be in flight.
+        let dropped_body = body.clone();
+        merchant.gateways.set_policy(move |exchange| {
+            if exchange.body == dropped_body { Behavior::DropRequest } else { Behavior::Forward }
+        });
+        ProvenOperation::from_bytes(&body).unwrap()
+    }
+
+    /// Waits until the balance is `minor_units`, and too few notes remain for a sweep.
+    async fn wait_for_sweeps(&self, minor_units: u64) {
+        wait_until("the sales are absorbed", async || {
+            let status = self.get_object("status").await;
+            status["available_minor_units"] == minor_units && status["unmerged_note_count"].as_u64() < Some(16)
+        })
+        .await;
+    }
+
+    /// Returns the references of the payments that follow the one with the reference `after`.
+    async fn list_references(&self, after: &str) -> Vec<String> {
+        let page = self.get_object(&format!("payments?after={after}")).await;
+        let payments = page["payments"].as_array().unwrap_or_else(|| panic!("{page}"));
+        payments.iter().map(|payment| get_text(&payment["reference"])).collect()
+    }
+}
+
+fn drop_submissions(exchange: &Exchange) -> Behavior {
+    if exchange.is_submission() { Behavior::DropRequest } else { Behavior::Forward }
 }
 
 async fn check_refusals(shop: &Shop) {
@@ -141,39 +197,30 @@ async fn loses_no_sale_and_refunds_once_across_crashes() {
     let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 1_000));
     let shop = Shop::start(&merchant).await;
     check_refusals(&shop).await;
-    shop.wait_for_pool().await;
     let refund = sell_to_customer(&shop, &customer).await;
     let mut outputs = Vec::new();
     for id in 0..200 {
         outputs.push(shop.create_sale(id).await);
     }
     shop.kill_process().await;
-    let file_names = ["wallet.bin", "shop.sqlite", "shop.sqlite-wal"].map(|name| format!("septet-wallet/{name}"));
-    let old_files = file_names.map(|name| (fs::read(merchant.get_path(&name)).unwrap(), name));
+    let backup = merchant.create_backup();
 
-    // The payments arrive while the shop is down, and their requests lie far beyond the last paid one.
+    // The payments arrive while the shop is down, and no mailbox has them.
     network.commit_outputs(&outputs[180..]).await;
     let shop = Shop::start(&merchant).await;
     assert_eq!(shop.wait_for_status("requests/199").await["status"], "paid");
-    wait_until("all notes are merged", async || {
-        let status = shop.get_object("status").await;
-        status["available_minor_units"] == 2_500 && status["unmerged_note_count"] == 0
-    })
-    .await;
+    shop.wait_for_sweeps(2_500).await;
 
     // While no payment of the wallet reaches a bank, the shop still issues requests and reports their payments.
     let submission = Arc::new(Notify::new());
     let notifier = submission.clone();
-    merchant.gateways.set_policy(move |exchange| match exchange.path.starts_with(PAYMENTS.path) {
-        true => {
-            notifier.notify_one();
-            Behavior::DropRequest
-        }
-        false => Behavior::Forward,
+    merchant.gateways.set_policy(move |exchange| {
+        exchange.is_submission().then(|| notifier.notify_one());
+        drop_submissions(exchange)
     });
     shop.put_object("refunds/1", &refund).await;
     submission.notified().await;
-    network.commit_outputs(&[shop.create_sale(200).await]).await;
+    network.deliver_outputs(&merchant.get_address(), &[shop.create_sale(200).await]).await;
     assert_eq!(shop.wait_for_status("requests/200").await["status"], "paid");
     assert_eq!(shop.get_object("refunds/1").await["status"], "pending");
     shop.kill_process().await;
@@ -184,13 +231,13 @@ async fn loses_no_sale_and_refunds_once_across_crashes() {
     shop.kill_process().await;
 
     // An old backup knows nothing of the refund, and the customer has replaced its request.
-    old_files.iter().for_each(|(content, name)| merchant.write_file(name, content));
+    merchant.restore_backup(&backup);
     let shop = Shop::start(&merchant).await;
     let mut refund = refund;
     refund["payee"] = customer.create_request("2", "").await.into();
     shop.put_object("refunds/1", &refund).await;
     assert_eq!(shop.wait_for_status("refunds/1").await["reference"], paid_refund["reference"]);
-    assert_eq!(shop.get_object("payments").await["payments"].as_array().unwrap().len(), 22);
+    assert_eq!(shop.list_references("").await.len(), 22);
     for (id, minor_units, expected) in [("1", 2_401, "failed"), ("1", 400, "paid")] {
         shop.put_object(&format!("withdrawals/{id}"), &json!({ "minor_units": minor_units })).await;
         let withdrawal = shop.wait_for_status(&format!("withdrawals/{id}")).await;
@@ -198,21 +245,10 @@ async fn loses_no_sale_and_refunds_once_across_crashes() {
         assert_eq!(withdrawal["claim"].is_string(), expected == "paid");
     }
     check_concurrent_refunds(&shop, &customer).await;
-    shop.wait_for_pool().await;
-    for id in 300..400 {
-        outputs.push(shop.create_sale(id).await);
-    }
+    let output = shop.create_sale(300).await;
     shop.kill_process().await;
 
-    // A frozen account cannot pay itself, and still issues requests after a restart.
-    network.freeze_accounts([merchant.get_address().account_id]).await;
-    for id in [400, 401] {
-        let shop = Shop::start(&merchant).await;
-        assert!(shop.create_sale(id).await.is_some());
-        shop.kill_process().await;
-    }
-
-    network.commit_outputs(&outputs[299..]).await;
+    network.deliver_outputs(&merchant.get_address(), &[output]).await;
     assert_eq!(customer.sync_balance().await, "9.00");
     merchant.delete_wallet().await;
     assert_eq!(merchant.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "19.00");
@@ -224,17 +260,7 @@ async fn refuses_a_wait_beyond_the_limit_and_answers_the_others() {
     const FILE_LIMIT: &str = "512";
     let network = Network::start().await;
     let merchant = User::create(&network, 0).await;
-    let direct_command = Shop::create_command(&merchant, "DE02120300000000202051").into_std();
-    let mut command = Command::new("sh");
-    command.args(["-c", r#"ulimit -n "$0" && exec "$@""#, FILE_LIMIT]).arg(direct_command.get_program());
-    command
-        .args(direct_command.get_args())
-        .current_dir(merchant.get_path(""))
-        .env_remove("SEPTET_WALLET")
-        .kill_on_drop(true);
-    command.envs(direct_command.get_envs().filter_map(|(name, value)| Some((name, value?))));
-    let shop = Shop::start_command(command).await;
-    shop.wait_for_pool().await;
+    let shop = Shop::start_wrapped(&merchant, &["sh", "-c", r#"ulimit -n "$0" && exec "$@""#, FILE_LIMIT]).await;
     let output = shop.create_sale(1).await;
     let mut waits: FuturesUnordered<_> = (0..129).map(|_| shop.wait_for_status("requests/1")).collect();
     assert_eq!(waits.next().await.unwrap()["code"], "unavailable");
@@ -242,85 +268,115 @@ async fn refuses_a_wait_beyond_the_limit_and_answers_the_others() {
     assert!(waits.all(async |request| request["status"] == "paid").await);
 }
 
-/// Banks recognize a shop's syncs by their cohort and their number of requests, so an early one would show a sale.
+/// If banks could group a shop's reads by their times, each read of a window would narrow a sale down.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn syncs_no_earlier_after_a_sale() {
-    const IDLE_CYCLE_DURATION: Duration = Duration::from_secs(10);
-    let network = Network::start().await;
-    let merchant = User::create(&network, 0).await;
-    let start = Instant::now();
-    let shop = Shop::start(&merchant).await;
-    shop.wait_for_pool().await;
-    network.commit_outputs(&[shop.create_sale(0).await]).await;
-    wait_until("a sync finds the sale", async || shop.get_object("status").await["available_minor_units"] == 100).await;
-    assert!(start.elapsed() >= IDLE_CYCLE_DURATION, "the second sync ended after {:?}", start.elapsed());
-}
-
-/// If banks can group a shop's reads by their times, the sale is in the intersection of a poll and a sync.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the wallet reads the sale again")]
-async fn known_issue_reads_each_sale_once() {
+async fn sells_without_banks_and_reads_no_delivered_sale_there() {
     let network = Network::start().await;
     let merchant = User::create(&network, 0).await;
     let shop = Shop::start(&merchant).await;
-    shop.wait_for_pool().await;
+    shop.wait_for_sync().await;
+    merchant.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Unavailable));
     merchant.gateways.take_exchanges();
-    network.commit_outputs(&[shop.create_sale(0).await]).await;
-    wait_until("a sync finds the sale", async || shop.get_object("status").await["available_minor_units"] == 100).await;
-    // On this ledger, the monitor downloads the new outputs instead of reading a window.
-    let tables = Vec::from_iter(merchant.gateways.take_exchanges().iter().flat_map(Exchange::list_tables));
-    assert!(!tables.iter().any(is_window), "the wallet reads the sale again");
+    network.deliver_outputs(&merchant.get_address(), &[shop.create_sale(0).await]).await;
+    assert_eq!(shop.wait_for_status("requests/0").await["status"], "paid");
+    merchant.gateways.set_policy(|_| Behavior::Forward);
+    assert_eq!(shop.wait_for_status("payments").await["payments"][0]["request_id"], "0");
+    let exchanges = merchant.gateways.take_exchanges();
+    assert!(!exchanges.iter().flat_map(Exchange::list_tables).any(|table| is_window(&table)), "the shop reads the sale");
+    assert!(!exchanges.iter().any(Exchange::is_submission), "the shop pays itself");
 }
 
-/// Customers prove on their own devices, so the backlog can outgrow a shop that needs a proof for each sale.
+/// Customers prove on their own devices, so the backlog would outgrow a shop that needed a proof for each sale.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "each sale costs a proof")]
-async fn known_issue_merges_several_sales_with_one_proof() {
+async fn absorbs_sixteen_sales_with_one_proof_and_sells_without_hosts() {
     const SALE_COUNT: usize = 64;
-    /// The shop leaves a smaller backlog unmerged.
-    const MERGE_THRESHOLD: u64 = 16;
-    let network = Network::start().await;
+    let mut network = Network::start().await;
     let merchant = User::create(&network, 0).await;
     let shop = Shop::start(&merchant).await;
-    shop.wait_for_pool().await;
     let mut outputs = Vec::new();
     for id in 0..SALE_COUNT {
         outputs.push(shop.create_sale(id).await);
     }
+    shop.wait_for_sync().await;
     merchant.gateways.take_exchanges();
-    network.commit_outputs(&outputs).await;
-    wait_until("the sales are merged", async || {
-        let status = shop.get_object("status").await;
-        status["available_minor_units"] == 100 * SALE_COUNT
-            && status["unmerged_note_count"].as_u64().unwrap() < MERGE_THRESHOLD
-    })
-    .await;
-    // All attempts of one merge have the same first nullifier.
+    network.deliver_outputs(&merchant.get_address(), &outputs).await;
+    shop.wait_for_sweeps(100 * SALE_COUNT as u64).await;
+    // All attempts of one operation have the same first nullifier.
     let submissions = merchant.gateways.take_exchanges().into_iter().filter(Exchange::is_submission);
-    let nullifiers = submissions.map(|exchange| Payment::from_bytes(&exchange.body).unwrap().body.nullifiers[0]);
-    let merge_count = HashSet::<_>::from_iter(nullifiers).len();
-    assert!(merge_count < SALE_COUNT / 2, "each sale costs a proof: {merge_count} merges for {SALE_COUNT} sales");
+    let get_nullifier = |exchange: Exchange| {
+        let operation = ProvenOperation::from_bytes(&exchange.body).unwrap();
+        operation.get_operation().to_proven_body().unwrap().get_first_nullifier()
+    };
+    assert_eq!(HashSet::<_>::from_iter(submissions.map(get_nullifier)).len(), SALE_COUNT / 16);
+
+    network.services.kill_services(|service| !service.is_relay());
+    network.commit_outputs(&[shop.create_sale(SALE_COUNT).await]).await;
+    assert_eq!(shop.wait_for_status(&format!("requests/{SALE_COUNT}")).await["status"], "paid");
+}
+
+/// The receipts arrive in the reverse of the ledger's order, and the first payment has none.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lists_payments_in_ledger_order_in_every_copy() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 0).await;
+    let shop = Shop::start(&merchant).await;
+    let outputs = [shop.create_sale(0).await, shop.create_sale(1).await, shop.create_sale(2).await];
+    shop.kill_process().await;
+    let backup = merchant.create_backup();
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_sync().await;
+    merchant.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Unavailable));
+    let mut operations = Vec::new();
+    for output in outputs {
+        operations.extend(network.commit_payments(&[output], set_output).await);
+    }
+    let expected = Vec::from_iter(operations.iter().map(|committed| committed.certificate.entry.to_reference().to_string()));
+    for id in [2, 1] {
+        network.deliver_receipts(&merchant.get_address(), [operations[id].clone()]).await;
+        assert_eq!(shop.wait_for_status(&format!("requests/{id}")).await["status"], "paid");
+    }
+    merchant.gateways.set_policy(|_| Behavior::Forward);
+    assert_eq!(shop.wait_for_status("payments").await["payments"][0]["reference"], expected[0]);
+    assert_eq!(shop.list_references("").await, expected);
+    shop.kill_process().await;
+
+    merchant.restore_backup(&backup);
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_sync().await;
+    assert_eq!(shop.list_references(&expected[0]).await, expected[1..]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn fails_a_refund_whose_id_is_an_alias_of_another_refund() {
+async fn pays_each_refund_id_and_each_payee_request_once() {
     let network = Network::start().await;
-    let (merchant, customer) = tokio::join!(User::create(&network, 0), User::create(&network, 1_000));
+    let (merchant, customer) = tokio::join!(User::create(&network, 1_000), User::create(&network, 1_000));
+    // An earlier version recorded such an alias if it learned only during refund 2 that its request was paid.
+    let instruction = Instruction::for_request(&customer.create_request("2", "").await.parse().unwrap(), None).unwrap();
+    let wallet = merchant.open_with_options(network.create_options(Default::default()).await);
+    for instruction in [instruction.clone(), instruction.with_id(PaymentId::derive(&("shop", "refund", "2")))] {
+        wallet.pay(instruction).await.unwrap();
+    }
+    wallet.close().unwrap();
     let shop = Shop::start(&merchant).await;
-    shop.wait_for_pool().await;
     let mut terms = sell_to_customer(&shop, &customer).await;
-    assert_eq!(shop.run_transfer("refunds/1", &terms).await["status"], "paid");
+    assert_eq!(shop.run_transfer("refunds/2", &terms).await["error"]["code"], "id_conflict");
     shop.kill_process().await;
 
-    // The shop makes this call if it learns only while it pays refund 2 that another copy has paid the payee request.
-    let instruction = Instruction::for_request(&get_text(&terms["payee"]).parse().unwrap(), None).unwrap();
-    let id = PaymentId::derive(&("shop", "refund", "2"));
-    merchant.open_first_circuit_wallet().pay_batch(&[instruction.with_id(id)]).await.unwrap();
-
+    // Two copies pay refund 3 to different requests. The ledger accepts one id nullifier once, in any subaccount.
+    let (backup, mut id_nullifiers) = (merchant.create_backup(), HashSet::new());
+    for _ in 0..2 {
+        merchant.restore_backup(&backup);
+        terms["payee"] = customer.create_request("2", "").await.into();
+        let shop = Shop::start(&merchant).await;
+        let operation = shop.intercept_refund(&merchant, "refunds/3", &terms).await;
+        let septet_ledger::Operation::Account(body) = operation.get_operation() else { panic!("expected a payment") };
+        id_nullifiers.insert(body.id_nullifier);
+    }
+    assert_eq!(id_nullifiers.len(), 1);
     let shop = Shop::start(&merchant).await;
-    terms["payee"] = customer.create_request("2", "").await.into();
-    shop.put_object("refunds/2", &terms).await;
-    let refund = shop.wait_for_status("refunds/2").await;
-    assert_eq!(refund["error"]["code"], "id_conflict", "{refund}");
-    assert_eq!(shop.run_transfer("refunds/3", &terms).await["status"], "paid");
+    let refund = shop.wait_for_status("refunds/3").await;
+    assert_eq!(refund["status"], "paid");
+    shop.kill_process().await;
+    let repetition = merchant.run_command(&["pay", &get_text(&terms["payee"]), "--id", "other"]).await;
+    assert_eq!((&repetition["was_already_paid"], &repetition["reference"]), (&true.into(), &refund["reference"]));
 }
