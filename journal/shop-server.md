@@ -2,47 +2,45 @@
 
 ## Problem
 
-One wallet issued 19 requests/s, 7/s beside a sync loop, and none while it merged notes. Every command opened the file,
-took its lock and rewrote it. A wallet may also issue only 64 requests beyond those that the ledger records, and a shop
-with 100 sales/s has hundreds open.
+A shop must issue requests, report payments and pay refunds at 100 sales/s, through crashes and from old copies. The first design kept the first circuit's wallet off the path
+of a sale: it reserved requests with payments to itself, ran a second wallet as a monitor, and merged notes in pairs. It absorbed under 2 sales/s, and sold nothing during a restore.
+With account states and mailboxes the shop is a database and three tasks around one `Wallet`.
 
-## Options
+## Requests
+
+A request is random, and is stored only in the shop's database, in one transaction. Storing it in the wallet too would cost a second transaction, and would make the wallet look up
+every request of the last 48 hours, paid or not. The payer's secret hint names the request instead. Requests of earlier releases have payers without a hint, so each start gives the unpaid ones to the wallet.
+
+## From a receipt to `paid`
+
+The wallet stores the payment and an event of its feed in one transaction. The shop copies the event in a second one, and answers the waiting calls before that one is synced,
+because each start copies the feed again before it serves. Leaving the second transaction unsynced would be simpler, but after a power loss a reordered write looks like a damaged log.
+
+## The order of the list
+
+A till's cursor must mean the same in every copy of the shop, so the list must be in ledger order. Receipts arrive in any order, and both hosts can lose one.
 
 | Option | Result |
 |---|---|
-| One wallet behind a queue | Not built. Every call would wait for proofs, and for a submission's timeout. |
-| Prove outside the wallet's borrow, and log changes instead of rewriting the file | Not built. Submissions and syncs would still hold the wallet, and a sync's cost grows with the history. |
-| Take the wallet off the path of a sale | Chosen. The wallet file's format is unchanged. |
+| List in the order of arrival | A restore finds the payments in another order, so a till misses or repeats some. |
+| Hold a payment until the notices before it are resolved | It lists within a second, but a payment whose notice both hosts lose is out of order. |
+| Download all outputs | It covers bare addresses too, at 3.7 MB/s for each shop at 8,000 payments/s (calculated). |
+| List up to the end of the last search for the unpaid requests | Chosen. The shop needs that search anyway, since it cannot tell that a host drops messages. The list lags by up to 5 s, as the monitor did. |
 
-The wallet reserves requests in bulk, and one payment to itself records their count for a restore. The API issues them from
-memory and stores them in SQLite, where concurrent calls share a disk sync. A second copy of the wallet, without notes or a
-file, watches only open requests. It doubles the reads. The real wallet finds the same payments later, so the copy needs no recovery.
+The search fixes its end before it lists the tags, so one cursor serves all requests. Its cost follows the unpaid requests of the last 48 hours, and not the sales.
+`completes_request` is assigned when a payment is listed, so it is also the same in every copy.
 
-The pool is discarded at each start. Storing it would let an old backup of the database issue a tag twice.
+## Refunds
+
+The ledger enforces only the first key of an id, which is the request's in an ordinary payment. Two copies in different subaccounts could then pay one refund to two requests. A refund
+therefore has its name as the first key and the request as the second, and wallets match a key in either half. Two such copies can still pay one request under two names, each within its sale's limit.
+
+The limit counts the refunds that the feed has reported, after the first sync. The first design also spent all flagged notes at each start, so that no payment of a lost copy could commit later.
+The equivalent is one operation in each of 64 subaccounts, which we left out. A refund that a lost copy had submitted, and that commits after the new copy's first sync, counts only once the new copy finds it.
+
+## Backup
+
+Each update copies the shop's database and then the wallet's records, and replaces them in the opposite order. The records therefore have the event at the database's feed cursor, and a
+start from the backup does not copy the whole feed again. Both copies are complete, so their interval grows with the history while their share of the time stays at a tenth.
 
 ## Measurements
-
-`measure_sales` in the wallet tests: 100 sales/s for 60 s, open loop, each with its own long poll, and paid after 5 s.
-Customers' proofs are simulated and the shop's are real. Seven banks, the load and the shop shared 32 virtual cores, which
-waited 430 to 970 s in total for their host in each run. Release build of 3fc9f5a, **before the wallet's private reads**.
-Every run reported all 6,000 sales, each once.
-
-| Run | Issuing, p50 / p99 | Certificate to report, p50 / p99 | Merges |
-|---|--:|--:|--:|
-| 1 | 26 / 134 ms | 229 / 3,372 ms | 96 |
-| 2 | 13 / 76 ms | 129 / 372 ms | 160 |
-| 3 | 9 / 59 ms | 111 / 403 ms | 192 |
-
-With private reads, a sync waits for the next anchor, which adds up to a second. That code ran once, for 30 s, in the
-development profile at a load average above 100: all 3,000 sales were reported, after 2.0 s at p50 and 5.6 s at p99, with 32 merges.
-
-## Open
-
-- Merging reached only 1.5 to 3 notes/s under this load, and was not profiled. The backlog therefore grows at nearly the rate of sales.
-- The wallet's own sync and saves grow with its history and backlog. They delay refunds and refills of the pool. No run
-  was long enough to find the size at which the pool runs empty.
-
-## Wrong guesses
-
-- The backlog first came from the wallet alone, and lagged by a whole cycle: 2,858 of about 5,900.
-- Adding the monitor's payments since the last sync counted some twice: 3,205 after 3,000 sales.
