@@ -25,7 +25,7 @@ In return, the first HTTP/2 frame of 16 KiB must arrive within the plain 15 s, w
 - **JPY and KWD.** Payrolls in CSV and XLSX, a sale, refunds, a withdrawal, its payout, deposits, and the console's customer and payout pages had the right amounts.
 - **An upgrade from 0.3.0.** Its paid and open requests, its shop's sale and refund, and an interrupted payment were each paid once. A wallet, its old copy and a restore gave every payment the same tag, also for two requests with one secret.
 - **Reports.** A deposit that `withdraw` had found was listed once. A payment to oneself was not listed by its own wallet, and once by an old copy.
-- **The lost transfer of a frozen shop** stays pending and is paid once. `frozen_shop_pays_lost_transfer_once` is its new test.
+- **The lost transfer of a frozen shop** stays pending and is paid once. `frozen_shop_keeps_lost_transfer_pending` is its new test.
 - **The older freeze root** (read only). A later freeze makes the banks reject the proof, so it costs an attempt and no money.
 - **The missing ping** (read only). A vanished client's connection is idle, so it is the first that the connection limit closes, and a hostile client could always answer pings.
   At a relay it still counts toward the 256 connections of its address until it ends.

@@ -38,7 +38,7 @@ pub fn create_note_output(request: &PaymentRequest, note: Note, claimed_amount: 
         .update(&request.expiry_seconds.to_le_bytes())
         .finalize();
     let (secret, nonce) = request.tag.0.split_at(12);
-    let request_fields = [&[1][..], &fingerprint.0[..8], &[1], nonce].concat();
+    let request_fields = [&[1][..], &fingerprint.0[..8], &[1], nonce, &secret[..3], &secret[5..10]].concat();
     let mut plaintext =
         [&[1][..], &claimed_amount.to_le_bytes(), note.blinding.as_bytes(), &[0], &request_fields].concat();
     plaintext.resize(128, 0);

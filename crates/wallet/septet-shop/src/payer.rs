@@ -116,14 +116,12 @@ impl Shop {
         if self.settle_if_paid(transfer).await? {
             return Ok(());
         }
-        // The lost payment of a frozen account can commit until the unfreeze, so the caller has never seen it fail.
-        let is_lost = transfer.is_lost && !self.wallet.get_status().is_frozen;
         // An attempt of an earlier process can commit whatever the checks say now.
         self.wallet.wait_for_payment_end(transfer.derive_payment_id()).await?;
         self.wait_for_wallet(|status| status.is_opened && !status.is_restoring && !status.is_frozen).await;
         if self.settle_if_paid(transfer).await? {
             return Ok(());
-        } else if is_lost {
+        } else if transfer.is_lost {
             let message = "a restart of the ledger has lost the payment";
             return self.store_failure(transfer, Failure::new(WalletError::LostBlocks.get_code(), message)).await;
         }

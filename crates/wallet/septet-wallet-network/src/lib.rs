@@ -18,17 +18,16 @@ mod proving_key;
 mod public_notes;
 pub mod reads;
 mod records;
-mod request_search;
 pub mod settlement;
 mod shared;
 mod witness;
 
 pub use banks::{Banks, ConnectionSettings, DelayHandler, is_outdated, reject_response};
 pub use error::NetworkError;
+pub use lookups::SearchCursor;
 pub use mail::{Mail, MailListener, MailProgress};
 pub use network::{Network, list_restarts};
 pub use records::RecordChange;
-pub use request_search::SearchCursor;
 pub use septet_mailbox::MAX_SNAPSHOT_CONTENT_SIZE as MAX_SNAPSHOT_BYTES;
 pub use septet_oblivious::{Statistics, Traffic};
 pub use shared::{SharedNetwork, SubmissionObserver};

@@ -5,6 +5,7 @@ use crate::reads::{ContextQuery, KeyMatch, LookupKey, round_start, select_cover_
 use crate::records::Key;
 use crate::witness::{MAX_READ_CONTEXT_AGE, NoteCount};
 use crate::{Banks, Mail, Network, NetworkError, Result, is_outdated};
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use parking_lot::Mutex;
 use rayon::prelude::*;
@@ -28,6 +29,16 @@ pub(crate) struct Horizon {
     /// The anchor's frontier.
     pub nodes: PartialNoteTree,
     pub time_ms: u64,
+}
+
+/// The end of a search for the payments of requests. The default is the account's registration.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct SearchCursor {
+    /// The search has covered all blocks up to this ledger time.
+    pub time_ms: u64,
+    note_count: Option<u64>,
+    /// The time of the newest restart that `note_count` reflects.
+    restart_time_ms: u64,
 }
 
 type OutputSender = oneshot::Sender<Result<Option<Delivery>>>;
@@ -229,6 +240,24 @@ impl Network {
             Ok(mail)
         })
         .await
+    }
+
+    /// Returns the outputs after `cursor` that pay the requests of `list_tags`, and the end of the search.
+    ///
+    /// It calls `list_tags` once that end is fixed, so a request that the list lacks has no payment before it.
+    pub async fn search_requests<E: From<NetworkError>, F: Future<Output = Result<Vec<RequestTag>, E>>>(
+        &self,
+        cursor: SearchCursor,
+        list_tags: impl FnOnce() -> F,
+    ) -> Result<(Vec<Delivery>, SearchCursor), E> {
+        let (banks, restart_time_ms) = (self.shared.create_bank_session(), self.get_restart_time_ms());
+        let horizon = self.fetch_horizon(&banks).await?;
+        let (start, note_count) =
+            (cursor.note_count.filter(|_| cursor.restart_time_ms == restart_time_ms), horizon.anchor.note_count);
+        let keys = Vec::from_iter(list_tags().await?.into_iter().map(|tag| (LookupKey::Request(tag), start)));
+        let matches = self.look_up_keys(&banks, keys.into_iter(), note_count).await?;
+        let deliveries = self.fetch_outputs(&horizon, matches.iter().map(|found| found.position).collect()).await?;
+        Ok((deliveries, SearchCursor { time_ms: horizon.time_ms, note_count: Some(note_count), restart_time_ms }))
     }
 
     /// Downloads the outputs from `start` to the end of its window, and returns the account's own with the next start.

@@ -282,7 +282,10 @@ async fn sells_without_banks_and_reads_no_delivered_sale_there() {
     merchant.gateways.set_policy(|_| Behavior::Forward);
     assert_eq!(shop.wait_for_status("payments").await["payments"][0]["request_id"], "0");
     let exchanges = merchant.gateways.take_exchanges();
-    assert!(!exchanges.iter().flat_map(Exchange::list_tables).any(|table| is_window(&table)), "the shop reads the sale");
+    assert!(
+        !exchanges.iter().flat_map(Exchange::list_tables).any(|table| is_window(&table)),
+        "the shop reads the sale"
+    );
     assert!(!exchanges.iter().any(Exchange::is_submission), "the shop pays itself");
 }
 
@@ -330,7 +333,8 @@ async fn lists_payments_in_ledger_order_in_every_copy() {
     for output in outputs {
         operations.extend(network.commit_payments(&[output], set_output).await);
     }
-    let expected = Vec::from_iter(operations.iter().map(|committed| committed.certificate.entry.to_reference().to_string()));
+    let expected =
+        Vec::from_iter(operations.iter().map(|committed| committed.certificate.entry.to_reference().to_string()));
     for id in [2, 1] {
         network.deliver_receipts(&merchant.get_address(), [operations[id].clone()]).await;
         assert_eq!(shop.wait_for_status(&format!("requests/{id}")).await["status"], "paid");

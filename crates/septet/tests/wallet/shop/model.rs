@@ -4,8 +4,7 @@
 
 use super::Shop;
 use super::old_copies::get_failure_code;
-use crate::common::{commit_order, retry_until_ok, wait_until};
-use crate::gateway::{Behavior, Exchange};
+use crate::common::{commit_order, wait_until};
 use crate::network::Network;
 use crate::old_copies::{Backup, deliver_payment};
 use crate::user::{User, get_text};
@@ -212,19 +211,8 @@ impl Model {
     async fn kill_refund(&mut self, customer_index: usize) {
         let (path, terms) = self.add_refund(customer_index).await;
         self.shop.take().unwrap().kill_process().await;
-        let (backup, gateways) = (self.merchant.create_backup(), self.merchant.gateways.clone());
-        let shop = Shop::start(&self.merchant).await;
-        shop.wait_for_pool().await;
-        let (sender, receiver) = std::sync::mpsc::channel();
-        gateways.set_policy(move |exchange: &Exchange| {
-            let is_delayed = exchange.is_submission() && sender.send(exchange.body.clone()).is_ok();
-            if is_delayed { Behavior::DropRequest } else { Behavior::Forward }
-        });
-        shop.put_object(&path, &terms).await;
-        let body = retry_until_ok(async || receiver.try_recv()).await;
-        shop.kill_process().await;
-        gateways.set_policy(|_| Behavior::Forward);
-        self.delayed_payments.push(ProvenOperation::from_bytes(&body).unwrap());
+        let (backup, shop) = (self.merchant.create_backup(), Shop::start(&self.merchant).await);
+        self.delayed_payments.push(shop.intercept_refund(&self.merchant, &path, &terms).await);
         if self.generator.random() {
             self.merchant.restore_backup(&backup);
         }
@@ -237,7 +225,7 @@ impl Model {
 
     /// The frozen shop sells, and pays a refund only after the freeze.
     async fn freeze_shop(&mut self, customer_index: usize) {
-        self.get_shop().wait_for_pool().await;
+        self.get_shop().wait_for_sync().await;
         let order_id = self.freeze_account(self.merchant_id).await;
         let (path, terms) = self.add_refund(customer_index).await;
         self.get_shop().put_object(&path, &terms).await;

@@ -1,5 +1,5 @@
 use rusqlite::Connection;
-use septet_crypto::{AccountId, Address, Amount, EscrowPoint};
+use septet_crypto::{AccountId, Address, Amount, TracingSecret};
 use septet_ledger::NoteTag;
 use septet_wallet::{
     Destination, HistoryEntry, Memo, PaymentGroup, PaymentId, PaymentLabel, PaymentRequest, ReceivedKind,
@@ -57,7 +57,7 @@ fn create_refund_payment(id: PaymentId, time_ms: u64, amount: u64, label: Paymen
         position: 0,
         terms: Terms { amount: Amount(amount), destination, memo: Memo::default() },
         label,
-        shared_point: EscrowPoint::from_coordinates(0.into(), 1.into()).unwrap(),
+        shared_point: TracingSecret::from_uniform_bytes(&[1; 64]).derive_tracing_point(),
         beneficiary_blinding: None,
     }
 }

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A restart after five lost disks loses a withdrawal of a shop, whose account is frozen before its wallet recovers.
-# Expected: the withdrawal is pending and not failed, because it can still commit. After the unfreeze it is paid once.
+# Expected: the withdrawal is pending and not failed, because it can still commit. After the unfreeze it fails,
+# and has paid nothing.
 support_directory=$(realpath "$(dirname "$0")/support")
 source "$(dirname "$0")/lib.sh"
 source "$support_directory/shop_lib.sh"
@@ -25,8 +26,9 @@ start_shop .is_frozen
 actual=$(call_shop withdrawals/first | jq -c '[.status, .reference, .claim, .error]')
 [[ $actual == '["pending",null,null,null]' ]] || record_failure "the lost withdrawal is $actual, expected pending"
 commit_order unfreeze "$freeze_id" >/dev/null || abort_setup 'the unfreeze failed'
-is_withdrawal_paid || record_failure "the withdrawal is $(call_shop withdrawals/first), expected paid"
+actual=$(call_shop 'withdrawals/first?wait_seconds=120' | jq -c '[.status, .error.code]')
+[[ $actual == '["failed","lost_blocks"]' ]] || record_failure "the withdrawal is $actual, expected failed with lost_blocks"
 stop_shop
 actual=$(run_wallet shop sync --json | jq -c '.balance | [.available, .pending]')
-[[ $actual == '["4.00","0.00"]' ]] || record_failure "the balance is $actual, expected 4.00 and nothing pending"
-report_result 'the lost withdrawal stayed pending, and was paid once'
+[[ $actual == '["5.00","0.00"]' ]] || record_failure "the balance is $actual, expected 5.00 and nothing pending"
+report_result 'the lost withdrawal stayed pending until it could no longer commit'
