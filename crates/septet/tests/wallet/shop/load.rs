@@ -79,7 +79,8 @@ impl Customers<'_> {
             deliver_message(Message::Receipt(Receipt { committed, location: None }.into())).await;
             certificate_time
         };
-        let (certificate_time, paid_time) = tokio::join!(pay, shop.wait_for_sale(&id.to_string()));
+        let id = id.to_string();
+        let (certificate_time, paid_time) = tokio::join!(pay, shop.wait_for_sale(&id));
         (issue_latency, paid_time - certificate_time)
     }
 
