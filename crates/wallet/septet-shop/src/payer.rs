@@ -161,6 +161,7 @@ impl Shop {
 /// Runs until a file cannot be written.
 pub async fn pay_transfers(shop: Arc<Shop>) -> Result<Infallible> {
     shop.first_sync.wait().await;
+    shop.wallet.preload_proving_key();
     let (mut tasks, mut running_ids) = (JoinSet::new(), HashSet::new());
     loop {
         for transfer in shop.database.run_operation(list_pending_transfers).await? {

@@ -8,13 +8,25 @@ use septet_crypto::{Digest, encode};
 use septet_ledger::CircuitParameters;
 use septet_proof::{Proof, ProvingKey};
 use septet_wallet_network::SharedNetwork;
-use std::{path::PathBuf, sync::Arc};
+use std::path::PathBuf;
+use std::sync::{Arc, LazyLock};
 use tokio::sync::{Mutex, Semaphore, oneshot};
 
 /// The files of the account circuit's key and of the sweep circuit's.
 const KEY_FILE_NAMES: [&str; 2] = ["proving-key.bin", "sweep-proving-key.bin"];
 /// One proof uses all cores, except in its serial parts, which this many proofs overlap. More would only age the anchors.
 const CORES_PER_PROOF: usize = 2;
+
+/// Added to the niceness of the threads that prove sweeps. Any other thread then gets three quarters of a shared core.
+const SWEEP_NICENESS: i32 = 5;
+
+/// Sweeps can occupy all cores for as long as a shop sells. In the global pool, a payment's proof would wait for them.
+static SWEEP_THREADS: LazyLock<rayon::ThreadPool> = LazyLock::new(|| {
+    // Only Linux has a niceness for each thread. A failure leaves the priority unchanged.
+    let lower_priority = |_| _ = cfg!(target_os = "linux").then(|| rustix::process::nice(SWEEP_NICENESS));
+    let builder = rayon::ThreadPoolBuilder::new().thread_name(|index| format!("sweep-{index}"));
+    builder.start_handler(lower_priority).build().expect("the process can start threads")
+});
 
 /// A replacement for the wallet's own prover, which then loads no proving key.
 pub trait Prover: Send + Sync {
@@ -25,14 +37,15 @@ pub trait Prover: Send + Sync {
 /// A key with its certified hash.
 type LoadedKey = (Digest, Arc<ProvingKey>);
 
-/// Proves on the global `rayon` pool.
+/// Proves account operations on the global `rayon` pool, and sweeps on [`SWEEP_THREADS`].
 pub(crate) struct LocalProver {
     network: SharedNetwork,
     /// Without one, the keys are kept only in memory.
     directory: Option<PathBuf>,
     /// The loaded keys, in the order of [`KEY_FILE_NAMES`].
     keys: [Mutex<Option<LoadedKey>>; 2],
-    permits: Arc<Semaphore>,
+    /// The limits on the concurrent proofs, in the same order.
+    permits: [Arc<Semaphore>; 2],
 }
 
 fn check_key(key: ProvingKey, circuit: &CircuitParameters) -> Result<Arc<ProvingKey>> {
@@ -44,7 +57,7 @@ fn check_key(key: ProvingKey, circuit: &CircuitParameters) -> Result<Arc<Proving
 
 impl LocalProver {
     pub fn new(network: SharedNetwork, directory: Option<PathBuf>) -> Self {
-        let permits = Arc::new(Semaphore::new(crate::count_cores().div_ceil(CORES_PER_PROOF)));
+        let permits = [(); 2].map(|()| Arc::new(Semaphore::new(crate::count_cores().div_ceil(CORES_PER_PROOF))));
         Self { network, directory, keys: Default::default(), permits }
     }
 
@@ -107,9 +120,11 @@ impl LocalProver {
     }
 
     pub async fn prove(&self, key: Arc<ProvingKey>, task: ProofTask) -> Result<Proof> {
-        let permit = self.permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let is_sweep = matches!(task, ProofTask::Sweep(_));
+        let permit =
+            self.permits[usize::from(is_sweep)].clone().acquire_owned().await.expect("the semaphore is never closed");
         let (sender, receiver) = oneshot::channel();
-        rayon::spawn(move || {
+        let prove = move || {
             let rng = &mut rand::rng();
             let result = match &task {
                 ProofTask::Account(task) => septet_proof::prove(&key, &task.0, &task.1, rng),
@@ -117,7 +132,12 @@ impl LocalProver {
             };
             drop(permit);
             sender.send(result).ok();
-        });
+        };
+        if is_sweep {
+            SWEEP_THREADS.spawn(prove)
+        } else {
+            rayon::spawn(prove)
+        }
         receiver.await.expect("the prover does not panic").map_err(|error| WalletError::Proof(error.to_string()))
     }
 }

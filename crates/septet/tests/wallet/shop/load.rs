@@ -208,6 +208,9 @@ async fn measure_sales() {
     let measure = async {
         let backup = merchant.create_backup();
         let shop = start_shop("of a new shop", sale_count as usize).await;
+        // The first sweep downloads its proving key, which a shop does once.
+        join_all((3..18).map(|index| customers.run_sale(&shop, sale_count as usize + index, Duration::ZERO))).await;
+        shop.wait_for_sweeps(1_600).await;
         if read_setting("SEPTET_SHOP_REAL_PAYMENTS", 1) > 0 {
             measure_real_payments(&shop, &customer).await;
         }
@@ -215,7 +218,8 @@ async fn measure_sales() {
         let references = shop.list_all_references().await;
         assert!(references.len() > sale_count as usize, "the list has {} payments", references.len());
         shop.kill_process().await;
-        start_shop("after a kill", sale_count as usize + 1).await.kill_process().await;
+        let shop = start_shop("after a kill", sale_count as usize + 1).await;
+        shop.kill_process().await;
         merchant.restore_backup(&backup);
         let shop = start_shop("from a backup that lacks all sales", sale_count as usize + 2).await;
         assert!(shop.list_all_references().await.starts_with(&references), "the restored list differs");

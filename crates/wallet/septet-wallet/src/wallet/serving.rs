@@ -26,6 +26,11 @@ pub struct Backlog {
 }
 
 impl Wallet {
+    /// Starts to read the account circuit's proving key from its file, so that the first payment does not wait for that.
+    pub fn preload_proving_key(&self) {
+        self.engine.preload_proving_key();
+    }
+
     /// Returns the backlog as of the last saved step.
     pub async fn read_backlog(&self) -> Result<Backlog> {
         let read = |store: &Store| {
