@@ -154,6 +154,10 @@ impl Model {
         let is_pending = payer.run_command(&["balance"]).await["pending_count"] == 1;
         assert_eq!(code, if is_pending { "pending" } else { "account_frozen" });
         self.lift_freeze(order_id).await;
+        // A wallet reads the freeze list from its hosts, which follow the banks.
+        let is_unfrozen =
+            async || payer.try_command(&["sync"]).await.is_ok_and(|report| report["balance"]["is_frozen"] == false);
+        wait_until("the wallet sees the unfreeze", is_unfrozen).await;
         self.pay_invoice(index).await;
     }
 
