@@ -38,9 +38,24 @@ therefore has its name as the first key and the request as the second, and walle
 The limit counts the refunds that the feed has reported, after the first sync. The first design also spent all flagged notes at each start, so that no payment of a lost copy could commit later.
 The equivalent is one operation in each of 64 subaccounts, which we left out. A refund that a lost copy had submitted, and that commits after the new copy's first sync, counts only once the new copy finds it.
 
+Sweeps have their own threads, at a lower priority. In one queue with them, a refund's proof waited behind up to 64 sweeps.
+
 ## Backup
 
 Each update copies the shop's database and then the wallet's records, and replaces them in the opposite order. The records therefore have the event at the database's feed cursor, and a
 start from the backup does not copy the whole feed again. Both copies are complete, so their interval grows with the history while their share of the time stays at a tenth.
 
 ## Measurements
+
+`tools/measure-wallet/measure-wallet shop` measures the targets. These figures are from one short run of its test in the development profile, with 400 sales at 20 sales/s, on an AMD EPYC
+(Zen 5, with AVX-512 IFMA) whose 32 virtual cores were shared with other builds at a load average near 800. The times are therefore upper bounds, and the rate of 100 sales/s is not verified.
+
+| Figure | Result |
+|---|--:|
+| CPU time for one sale, nearly all for its sixteenth of a sweep | 132 ms |
+| From the certificate to `paid`, median | 88 ms |
+| From a start to the first sale, from a backup that lacked all 400 | 0.6 s |
+| From that start to the complete list | 2.2 s |
+| A refund, median, while the proofs lacked processors | 5.8 s |
+
+At that CPU time, 100 sales/s need 13 cores. Issuing a request takes one transaction, and reporting a receipt waits for one. Each transaction has three syncs, and concurrent calls share them.
