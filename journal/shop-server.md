@@ -9,7 +9,8 @@ With account states and mailboxes the shop is a database and three tasks around 
 ## Requests
 
 A request is random, and is stored only in the shop's database, in one transaction. Storing it in the wallet too would cost a second transaction, and would make the wallet look up
-every request of the last 48 hours, paid or not. The payer's secret hint names the request instead. Requests of earlier releases have payers without a hint, so each start gives the unpaid ones to the wallet.
+every request of the last 48 hours, paid or not. The payer's secret hint names the request instead. For a payer of an earlier release, which sends no hint, the shop matches the output's tag.
+Requests that earlier releases issued have no such column, so each start gives the unpaid ones to the wallet.
 
 ## From a receipt to `paid`
 

@@ -23,7 +23,7 @@ mod results;
 mod routes;
 mod scale;
 mod sessions;
-// mod shop;
+mod shop;
 mod slow_connection;
 mod terminal;
 mod timing;

@@ -4,6 +4,8 @@ DROP TABLE searched_prefix;
 CREATE TABLE new_requests (
     id TEXT PRIMARY KEY,
     tag BLOB NOT NULL UNIQUE,
+    -- What the tags of its payments have in common. It is NULL if an earlier version issued the request.
+    public_tag BLOB UNIQUE,
     uri TEXT NOT NULL,
     minor_units INTEGER NOT NULL,
     memo TEXT NOT NULL,
@@ -15,7 +17,7 @@ CREATE TABLE new_requests (
     -- NULL, unless an earlier version issued the request. If it is 1, no other copy has issued the same tag.
     is_recorded INTEGER
 ) STRICT;
-INSERT INTO new_requests SELECT id, tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds,
+INSERT INTO new_requests SELECT id, tag, NULL, uri, minor_units, memo, expires_in_seconds, expiry_seconds,
     received_minor_units, received_minor_units, is_recorded FROM requests;
 DROP TABLE requests;
 ALTER TABLE new_requests RENAME TO requests;

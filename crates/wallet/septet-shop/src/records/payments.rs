@@ -22,13 +22,18 @@ pub fn insert_payment(connection: &Connection, payment: &ReceivedPayment) -> Res
     if connection.prepare_cached("SELECT 1 FROM payments WHERE reference = ?")?.exists([&reference])? {
         return Ok(None);
     }
-    let sql = "SELECT id, uri, received_minor_units, is_recorded IS 1 FROM requests WHERE tag = ?";
+    // A payer of an earlier version does not name the request, so the wallet reports the output's own tag.
+    let sql =
+        "SELECT id, uri, received_minor_units, is_recorded IS NOT 0 FROM requests WHERE tag = ? OR public_tag = ?";
+    let tags = (tag.0, tag.remove_authenticator().0);
     let row: Option<(String, String, u64, bool)> =
-        connection.prepare_cached(sql)?.query_one([tag.0], |row| row.try_into()).optional()?;
+        connection.prepare_cached(sql)?.query_row(tags, |row| row.try_into()).optional()?;
     // A request of an earlier version can share its tag with another copy's, unless the ledger recorded it first.
-    let row = row.filter(|(_, uri, _, is_recorded)| {
-        *is_recorded && request_fingerprint.is_none()
-            || uri.parse().is_ok_and(|request: PaymentRequest| payment.is_for(&request))
+    let row = row.filter(|(_, uri, _, has_unique_tag)| {
+        *has_unique_tag && request_fingerprint.is_none()
+            || uri
+                .parse()
+                .is_ok_and(|request: PaymentRequest| request.matches_payment(*amount, memo, *request_fingerprint))
     });
     if let Some((id, _, total, _)) = &row {
         let sql = "UPDATE requests SET received_minor_units = ? WHERE id = ?";

@@ -67,10 +67,19 @@ pub fn insert_request(
         return Ok(request);
     }
     let request = issue_request();
-    let sql = "INSERT INTO requests (id, tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds)
-        VALUES (?, ?, ?, ?, ?, ?, ?)";
-    let values =
-        (id, request.tag.0, request.to_string(), minor_units, memo, expires_in_seconds, request.expiry_seconds);
+    let public_tag = request.get_lookup_tag().derive_public_tag();
+    let sql = "INSERT INTO requests (id, tag, public_tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds)
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+    let values = (
+        id,
+        request.tag.0,
+        public_tag.0,
+        request.to_string(),
+        minor_units,
+        memo,
+        expires_in_seconds,
+        request.expiry_seconds,
+    );
     connection.prepare_cached(sql)?.execute(values)?;
     load_request(connection, id, time_ms)
 }

@@ -118,6 +118,14 @@ fn lists_payments_in_ledger_order_whatever_the_order_of_their_receipts() {
 }
 
 #[test]
+fn attributes_the_payment_of_an_earlier_version_by_its_output_tag() {
+    let prefix = septet_ledger::view::NullifierPrefix([3; 5]);
+    let tag = create_request(100).get_lookup_tag().derive_payment_tag(prefix);
+    let payment = ReceivedPayment { tag, ..create_payment(1, 1, 100) };
+    assert_eq!(insert_payment(&create_connection(), &payment).unwrap().unwrap(), "sale");
+}
+
+#[test]
 fn corrects_a_request_whose_payment_is_lost() {
     let connection = &create_connection();
     insert_payments(connection, &[create_payment(1, 1, 60), create_payment(2, 1, 60), create_payment(3, 1, 60)])

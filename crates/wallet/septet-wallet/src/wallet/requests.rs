@@ -45,7 +45,7 @@ impl Wallet {
         self.watch_requests(vec![request.clone()]).await.map(|()| request)
     }
 
-    /// Returns a new request without storing it. The wallet recognizes its payments anyway, but only
+    /// Returns a new request without storing it. The wallet recognizes its payments of this version anyway, but only
     /// [`Self::search_requests`] finds one that no mailbox delivers.
     pub fn generate_request(&self, amount: Option<Amount>, memo: Memo, expiry_seconds: u64) -> PaymentRequest {
         self.keys.create_request(&self.get_ledger_id(), amount, memo, expiry_seconds, rand::random())
