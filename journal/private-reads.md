@@ -125,3 +125,15 @@ A worker's computations, from `measure_reads`, as the least of 50 runs on that i
 The last two rows decide a bank's capacity, which was not measured under load. At 25 million wallets, each open request per wallet costs a bank 2.3 cores
 (calculated), besides the validator's scan of the tag index. A window misses the cache if a wallet was inactive for longer than the cache reaches. Storing the
 tree's nodes of heights 1 to 3 would remove that hashing for a third more tile storage. An uncached window of `Notes` also reads 8,192 payments.
+
+## What a bank needed while all wallets synced by private reads
+
+For 8,000 payments/s and 25 million wallets that look up two tags and receive one payment in each of three syncs a day, a bank needs these cores besides those of
+settlement. They are calculated from the costs in the [operator's guide](../docs/operator-guide.md#size-a-bank) and from runs at lower rates, and leave out deposits.
+
+| Work at one bank | Cores |
+|---|--:|
+| 7,200 connections/s with their small reads | 12 |
+| 3,800 contexts/s | 2 |
+| 12,000 lookups/s in 16 directories | 3 to 5 |
+| 370 notes/s | 0.2 from the cache, and about 100 without it |
