@@ -196,7 +196,7 @@ async fn reports_a_full_mailbox_and_delivers_once_it_has_room() {
         payer.create_command(&["pay", &address, "--amount", "2"]).stderr(Stdio::piped()).output().await.unwrap();
     let [result, warning] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success() && result.starts_with("Paid."), "{output:?}");
-    assert!(warning.contains("full") && warning.contains("septet wallet sync"), "{warning:?}");
+    assert!(warning.contains("quota of 2 messages") && warning.contains("septet wallet sync"), "{warning:?}");
     assert_eq!(payee.sync_balance().await, "1.00");
     assert_eq!([payer.sync_balance().await, payee.sync_balance().await], ["7.00", "3.00"]);
 }

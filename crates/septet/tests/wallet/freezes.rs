@@ -4,7 +4,7 @@ use crate::common::commit_order;
 use crate::gateway::{Behavior, get_account_body};
 use crate::network::Network;
 use crate::old_copies::deliver_payment;
-use crate::sessions::WITHDRAW;
+use crate::sessions::{WITHDRAW, create_withdrawal};
 use crate::user::User;
 use septet_console::model::OrderRequest;
 use septet_crypto::{Nullifier, OrderId};
@@ -67,11 +67,14 @@ async fn submits_nothing_while_frozen_and_reports_a_later_commit() {
 /// Returns the result of [`interrupt_withdrawal`] once the attempt has expired.
 ///
 /// Banks have seen the nullifiers of an attempt that no new proof followed, so they can guess its account.
-async fn expire_attempt() -> (Network, User, AccountBody, OrderId) {
+async fn expire_attempt(sees_freeze: bool) -> (Network, User, AccountBody, OrderId) {
     const ANCHOR_LIFETIME_MS: u64 = 10_000;
     let network = Network::start_with_anchor_lifetime(ANCHOR_LIFETIME_MS).await;
     let (user, attempt, order_id) = interrupt_withdrawal(&network).await;
     let attempt = get_account_body(&attempt);
+    if sees_freeze {
+        user.open_wallet().pay(create_withdrawal(1)).await.unwrap_err();
+    }
     network.wait_for_time(attempt.header.anchor_time_ms + ANCHOR_LIFETIME_MS).await;
     (network, user, attempt, order_id)
 }
@@ -85,7 +88,7 @@ async fn check_expiry_report(user: &User) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reports_an_expiry_while_frozen_and_pays_without_the_exposed_nullifiers() {
-    let (network, user, attempt, order_id) = expire_attempt().await;
+    let (network, user, attempt, order_id) = expire_attempt(false).await;
     check_expiry_report(&user).await;
     lift_freeze(&network, order_id).await;
     let result = user.run_command(&["pay", &user.get_address().to_string(), "--amount", "1"]).await;
@@ -97,7 +100,7 @@ async fn reports_an_expiry_while_frozen_and_pays_without_the_exposed_nullifiers(
 
 /// Withdrawals are public and few, so a delay does not hide one that follows an attributable operation.
 async fn check_withdrawal_after_unfreeze(syncs_first: bool) {
-    let (network, user, attempt, order_id) = expire_attempt().await;
+    let (network, user, attempt, order_id) = expire_attempt(true).await;
     lift_freeze(&network, order_id).await;
     if syncs_first {
         check_expiry_report(&user).await;
@@ -137,4 +140,14 @@ async fn known_issue_exposed_nullifier_is_not_paid_after_an_unfreeze() {
         !shares_nullifier(&payment, &get_account_body(&attempt)),
         "the payment has the nullifier of the frozen attempt"
     );
+}
+
+/// The lift has restored the freeze root, so the wallet does not learn that it was frozen.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the withdrawal follows an attributable operation")]
+async fn known_issue_withdrawal_waits_after_an_unseen_freeze() {
+    let (network, user, _, order_id) = expire_attempt(false).await;
+    lift_freeze(&network, order_id).await;
+    check_expiry_report(&user).await;
+    assert!(user.try_command(&WITHDRAW).await.is_err(), "the withdrawal follows an attributable operation");
 }

@@ -392,9 +392,11 @@ async fn refuses_a_changed_paid_row_that_followed_an_unpaid_one() {
     payer.intercept_payment(&arguments, 1).await.unwrap();
 
     payer.write_batch([(create_request(&payee, "30d").await.as_str(), 130), (&other_request, 1)]);
-    // The first repetition completes the pending row.
-    for expected in ["partly_paid", "id_conflict"] {
-        assert_eq!(payer.get_error_code(&arguments).await, expected);
+    // The first repetition completes the pending row, and none starts the row that the file no longer has.
+    for _ in 0..2 {
+        let error = payer.try_command(&arguments).await.unwrap_err();
+        assert!(error["code"] == "id_conflict" && get_text(&error["message"]).starts_with("1 of 2 rows"), "{error}");
+        assert_eq!(payer.sync_balance().await, "449.00");
     }
     payer.write_batch([(late_request.as_str(), 80), (&early_request, 50), (&other_request, 1)]);
     payer.pay_batch("first").await;

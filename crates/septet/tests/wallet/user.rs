@@ -145,9 +145,9 @@ impl User {
     ) -> bool {
         let interruption = Arc::new(Notify::new());
         let notifier = interruption.clone();
-        let (connection_sender, connections) = std::sync::mpsc::channel();
+        let (sender, exchanges) = std::sync::mpsc::channel();
         self.gateways.set_policy(move |exchange| {
-            connection_sender.send((exchange.bank, exchange.peer)).ok();
+            sender.send(exchange.clone()).ok();
             if !is_last(exchange) {
                 return Behavior::Forward;
             }
@@ -159,9 +159,13 @@ impl User {
             _ = self.run_command(arguments) => false,
         };
         // A payment goes to three banks at once, so the killed command's other requests may still be in flight.
-        let connections = Vec::from_iter(connections.try_iter());
+        let exchanges = Vec::from_iter(exchanges.try_iter());
         self.gateways.set_policy(move |exchange| {
-            let is_late = is_interrupted && connections.contains(&(exchange.bank, exchange.peer));
+            let is_same_command = |other: &Exchange| {
+                (other.bank, other.peer) == (exchange.bank, exchange.peer)
+                    || other.is_submission() && other.body == exchange.body
+            };
+            let is_late = is_interrupted && exchanges.iter().any(is_same_command);
             if is_late { Behavior::DropRequest } else { Behavior::Forward }
         });
         is_interrupted

@@ -226,6 +226,7 @@ impl Account {
             attempt.positions.iter().for_each(|&position| account.notes.reserve_note(position));
             attempt.payment.inspect(|&id| account.payments.reserve_payment(id));
         }
+        account.payments.forget_unstarted_rows();
         Ok(account)
     }
 
@@ -322,6 +323,7 @@ impl Account {
     ) -> Result<UnsavedStep, StorageError> {
         let mut step = Step::new(time_ms, entropy, reader);
         let saved_progress = self.progress;
+        self.payments.delete_forgotten_rows(&mut step);
         for input in inputs {
             self.apply_input(&mut step, input);
         }
@@ -358,6 +360,14 @@ impl Account {
         self.payments.queue_calls(step, calls, get_ledger_prefix(&self.identity.ledger.id), funds);
     }
 
+    fn queue_instructions(&mut self, step: &mut Step, instructions: Vec<Instruction>, is_row: bool) {
+        // The rows of a batch must not reach the banks together.
+        if instructions.len() > 1 {
+            self.progress.access_time_ms = step.time_ms;
+        }
+        self.queue_calls(step, instructions.into_iter().map(|row| Call::new(row).with_row_flag(is_row)).collect());
+    }
+
     fn apply_input(&mut self, step: &mut Step, input: Input) {
         match input {
             Input::Open(notes) => {
@@ -366,13 +376,8 @@ impl Account {
                     scan::mark_behind(self);
                 }
             }
-            Input::Pay(instructions) => {
-                // The rows of a batch must not reach the banks together.
-                if instructions.len() > 1 {
-                    self.progress.access_time_ms = step.time_ms;
-                }
-                self.queue_calls(step, instructions.into_iter().map(Call::new).collect());
-            }
+            Input::Pay(instructions) => self.queue_instructions(step, instructions, false),
+            Input::PayBatch(instructions) => self.queue_instructions(step, instructions, true),
             Input::PayUnnamed(instruction) => {
                 self.floor = None;
                 let funds = self.get_funds();

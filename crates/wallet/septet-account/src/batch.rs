@@ -90,7 +90,7 @@ impl PaymentIndex {
     }
 
     fn find_by_request(&self, row: &Instruction) -> Option<&Payment> {
-        row.get_request().and(self.by_request_key.get(&row.id.get_request_key())).map(|&index| &self.payments[index])
+        self.by_request_key.get(&row.id.get_request_key()).map(|&index| &self.payments[index])
     }
 
     fn find_payment(&self, row: &Instruction) -> Option<&Payment> {
@@ -216,11 +216,24 @@ impl PaymentIndex {
 }
 
 fn set_id(row: &mut Instruction, id: PaymentId) {
-    *row = row.clone().with_id(id);
+    row.id = PaymentId::from_keys(row.id.get_request_key(), id.get_caller_key());
+}
+
+/// Gives each row with a bare address a request key that depends on its terms, and not on the file's other rows.
+///
+/// The ledger compares only request keys, and a lost copy's attempt can commit after this copy has renumbered the rows.
+fn assign_request_keys(batch_name: &str, rows: &mut [Instruction]) {
+    let mut row_counts = HashMap::<_, u32>::new();
+    for row in rows.iter_mut().filter(|row| row.get_request().is_none()) {
+        let terms = row.to_terms();
+        let row_count = row_counts.entry(terms.clone()).or_default();
+        row.id = PaymentId::derive(&("row", batch_name, terms, *row_count));
+        *row_count += 1;
+    }
 }
 
 impl Account {
-    /// Names the `rows` of the batch `batch_name`, so that [`crate::Input::Pay`] pays only those that no earlier run has
+    /// Names the `rows` of the batch `batch_name`, so that [`crate::Input::PayBatch`] pays only those that no earlier run has
     /// paid, even if the file was sorted or a request was replaced. A changed paid row then conflicts with its payment.
     ///
     /// Call it after [`crate::Event::Synced`], so that it knows the payments of other copies. It reads the whole history.
@@ -232,6 +245,7 @@ impl Account {
         check: RowCheck,
     ) -> Result<(), BatchError> {
         let index = Step::run_query(reader, 0, |step| PaymentIndex::read(self, step))?;
+        assign_request_keys(batch_name, rows);
         let id_counts = index.count_row_ids(batch_name);
         let listed_ids = rows.iter().filter_map(|row| index.find_by_request(row)).map(|payment| payment.id).collect();
         let mut rows_by_payee = BTreeMap::<_, Vec<_>>::new();

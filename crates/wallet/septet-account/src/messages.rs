@@ -19,6 +19,9 @@ pub enum Input {
     /// Queues all unpaid instructions, or none. Each then ends in [`Event::Paid`] or [`Event::Failed`]. A command can be
     /// repeated at any time, and is how a driver learns a result that a crash has kept from it.
     Pay(Vec<Instruction>),
+    /// Like [`Self::Pay`], but the next [`crate::Account::load`] forgets the rows that no bank or payee can have seen. A
+    /// user who interrupts a payroll can thus correct its unpaid rows.
+    PayBatch(Vec<Instruction>),
     /// Pays an instruction with a random id, which its caller cannot repeat after an interruption. Until the user has seen
     /// the result, an instruction with equal terms stands for the same payment, and pays nothing more.
     PayUnnamed(Instruction),
@@ -226,6 +229,8 @@ pub enum Event {
     Paid(PaymentId, SentPayment),
     /// An instruction has ended unpaid.
     Failed(PaymentId, Failure),
+    /// Precedes the [`Self::Failed`] of an instruction whose attempt has expired or was lost, which its caller may never see.
+    Abandoned(Box<Instruction>, Failure),
     /// An [`Input::Pay`] is invalid because of the instruction with this id.
     Refused(PaymentId, Refusal),
     /// The history has a new entry.

@@ -23,13 +23,19 @@ pub(crate) struct Call {
     result_id: PaymentId,
     /// Whether the caller has given the payment a name, which the ledger does not compare if there is also a request.
     is_named: bool,
+    /// Whether it comes from [`crate::Input::PayBatch`].
+    is_row: bool,
 }
 
 impl Call {
     pub fn new(instruction: Instruction) -> Self {
         let is_named =
             instruction.get_request().is_none_or(|request| PaymentId::from_request(request) != instruction.id);
-        Self { result_id: instruction.id, is_named, instruction }
+        Self { result_id: instruction.id, is_named, is_row: false, instruction }
+    }
+
+    pub fn with_row_flag(self, is_row: bool) -> Self {
+        Self { is_row, ..self }
     }
 }
 
@@ -73,6 +79,8 @@ pub(crate) struct Payments {
     /// The sum of the payments without a failure.
     total: u128,
     named_count: usize,
+    /// The forgotten rows whose records the next step deletes.
+    forgotten_ids: Vec<PaymentId>,
     next_command_number: u64,
 }
 
@@ -141,6 +149,21 @@ impl Payments {
         self.release_payment(id);
     }
 
+    /// Forgets the rows of batches that no saved attempt holds, unless one has ended with a failure to report.
+    pub fn forget_unstarted_rows(&mut self) {
+        let is_unstarted = |id: &PaymentId| {
+            let payment = &self.pending[id];
+            payment.list_calls().all(|call| call.is_row)
+                && payment.failure.is_none_or(|failure| failure == Failure::InsufficientFunds)
+        };
+        self.forgotten_ids = self.waiting.values().chain(&self.failing).copied().filter(is_unstarted).collect();
+        self.forgotten_ids.clone().into_iter().for_each(|id| drop(self.unload_payment(id)));
+    }
+
+    pub fn delete_forgotten_rows(&mut self, step: &mut Step) {
+        self.forgotten_ids.drain(..).for_each(|id| step.delete_working(WorkingKey::Payment(id)));
+    }
+
     pub fn load_unacknowledged(&mut self, id: PaymentId, terms: Terms) {
         self.unacknowledged.insert(id, terms);
     }
@@ -160,7 +183,7 @@ impl Payments {
     pub fn queue_unnamed(&mut self, step: &mut Step, instruction: Instruction, ledger_prefix: [u8; 4], funds: u128) {
         let (result_id, terms) = (instruction.id, instruction.to_terms());
         let id = self.unacknowledged.iter().find(|(_, other)| **other == terms).map_or(result_id, |(&id, _)| id);
-        let call = Call { instruction: Instruction { id, ..instruction }, result_id, is_named: false };
+        let call = Call { instruction: Instruction { id, ..instruction }, result_id, is_named: false, is_row: false };
         if self.queue_calls(step, vec![call], ledger_prefix, funds) {
             self.add_unacknowledged(step, id, terms);
         }
@@ -315,6 +338,9 @@ impl Payments {
 
     fn report_failure(&mut self, step: &mut Step, payment: &PendingPayment, failure: Failure) {
         self.acknowledge_payment(step, payment.call.instruction.id);
+        if matches!(failure, Failure::AnchorExpired | Failure::Lost) {
+            step.report_event(Event::Abandoned(payment.call.instruction.clone().into(), failure));
+        }
         payment.list_calls().for_each(|call| step.report_event(Event::Failed(call.result_id, failure)));
     }
 
@@ -347,12 +373,15 @@ impl Payments {
     }
 
     fn remove_payment(&mut self, step: &mut Step, id: PaymentId) -> Option<PendingPayment> {
+        self.unload_payment(id).inspect(|_| step.delete_working(WorkingKey::Payment(id)))
+    }
+
+    fn unload_payment(&mut self, id: PaymentId) -> Option<PendingPayment> {
         self.reserve_payment(id);
         let payment = self.pending.remove(&id)?;
         self.total -= payment.failure.map_or(payment.call.instruction.amount.into(), |_| 0);
         payment.list_keys().for_each(|key| _ = self.keys.remove(&(key, id)));
         self.named_count -= usize::from(payment.call.is_named);
-        step.delete_working(WorkingKey::Payment(id));
         Some(payment)
     }
 }

@@ -45,7 +45,7 @@ fn store_event(shop: &Shop, connection: &Connection, restarts: &[Restart], event
             discard_entry(connection, entry)?;
             shop.announce_loss();
         }
-        FeedEvent::Recorded(HistoryEntry::Received(_)) | FeedEvent::Failed(..) => {}
+        FeedEvent::Recorded(HistoryEntry::Received(_)) | FeedEvent::Failed(..) | FeedEvent::Abandoned(..) => {}
     }
     Ok(())
 }

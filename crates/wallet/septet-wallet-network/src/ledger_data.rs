@@ -4,11 +4,11 @@ use crate::reads::{ContextQuery, is_busy};
 use crate::{NetworkError, Result, SharedNetwork, is_outdated, reject_response};
 use parking_lot::Mutex;
 use septet_account::Ledger;
-use septet_api::ApiClient;
+use septet_api::{ApiClient, reads::PathRow};
 use septet_crypto::{BankId, Digest, list_path_nodes};
 use septet_ledger::execution::MIN_ANCHOR_INTERVAL_MS;
 use septet_ledger::view::ProvingParameters;
-use septet_ledger::{CertifiedCheckpoint, Checkpoint, CircuitParameters, CurrentCommittee, GatewayId};
+use septet_ledger::{CertifiedCheckpoint, Checkpoint, CircuitParameters, CurrentCommittee, GatewayId, Height};
 use septet_mailbox::{Context, ContextResponse};
 use septet_mailbox_client::MailboxClient;
 use septet_oblivious::get_time_ms;
@@ -146,7 +146,15 @@ impl SharedNetwork {
 
     async fn fetch_bank_context(&self, min_note_count: u64) -> Result<Context> {
         let query = ContextQuery { min_note_count, ..ContextQuery::default() };
-        let context = self.create_bank_session().fetch_context(&query).await?;
+        let banks = self.create_bank_session();
+        let mut context = banks.fetch_context(&query).await?;
+        // Two of the three may lie while the third is cut off.
+        if is_outdated(context.certified_checkpoint.checkpoint.time_ms) {
+            let newest = banks.fetch_status(Height::ZERO, true).await?.certified_checkpoint.checkpoint;
+            if newest.time_ms > context.certified_checkpoint.checkpoint.time_ms {
+                context = banks.wait_for_context(PathRow::default(), newest.height, 0).await?;
+            }
+        }
         let note_count = context.certified_checkpoint.checkpoint.anchor.note_count;
         let frontier_nodes = list_path_nodes(note_count, note_count).filter_map(|node| context.nodes.get_node(node));
         let response = ContextResponse {

@@ -14,7 +14,7 @@ use septet_api::reads::{MAX_TABLES, PathRow, get_window};
 use septet_crypto::{Nullifier, PartialNoteTree};
 use septet_ledger::view::{BucketEntry, CommittedOperation, NullifierPrefix};
 use septet_ledger::{Anchor, Height};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tokio::sync::oneshot;
 
 /// The wallet remembers the search of this many unspent nullifiers. A scan of all chains has 64.
@@ -40,6 +40,9 @@ pub struct SearchCursor {
     /// The time of the newest restart that `note_count` reflects.
     restart_time_ms: u64,
 }
+
+/// For each request's tag, the end of its search and the nullifier prefixes of the payments that it has found.
+pub(crate) type RequestLookups = BTreeMap<[u8; 16], (u64, Vec<NullifierPrefix>)>;
 
 type OutputSender = oneshot::Sender<Result<Option<Delivery>>>;
 
@@ -230,13 +233,41 @@ impl Network {
         self.read_mail_consistently(|| async {
             let banks = self.shared.create_bank_session();
             let horizon = self.fetch_horizon(&banks).await?;
-            let ends: BTreeMap<[u8; 16], u64> = self.lock_records().get_value(&Key::RequestLookups).unwrap_or_default();
-            let keys = Vec::from_iter(tags.iter().map(|tag| (LookupKey::Request(*tag), ends.get(&tag.0.0).copied())));
-            let matches = self.look_up_keys(&banks, keys.into_iter(), horizon.anchor.note_count).await?;
-            let deliveries = self.fetch_outputs(&horizon, matches.iter().map(|found| found.position).collect()).await?;
+            let known: RequestLookups = self.lock_records().get_value(&Key::RequestLookups).unwrap_or_default();
+            let (mut keys, mut lookups) = (Vec::new(), RequestLookups::new());
+            for tag in tags {
+                let (end, prefixes) = known.get(&tag.0.0).cloned().unzip();
+                keys.push((LookupKey::Request(*tag), end));
+                lookups.insert(tag.0.0, (horizon.anchor.note_count, prefixes.unwrap_or_default()));
+            }
+            let mut matches = self.look_up_keys(&banks, keys.into_iter(), horizon.anchor.note_count).await?;
+            matches.sort_by_key(|found| found.position);
+            let get_tag = |found: &KeyMatch| if let LookupKey::Request(tag) = found.key { tag.0.0 } else { [0; 16] };
             let mut mail = Mail::default();
-            mail.inputs.extend(deliveries.into_iter().map(|delivery| Input::Receive(delivery.into())));
-            mail.progress.request_ends = Some(tags.iter().map(|tag| (tag.0.0, horizon.anchor.note_count)).collect());
+            // Reading a copy of a payment's tag would show a bank who has received the original.
+            loop {
+                matches.retain(|found| {
+                    lookups
+                        .get(&get_tag(found))
+                        .is_some_and(|(_, prefixes)| !prefixes.contains(&found.nullifier_prefix))
+                });
+                let mut groups = BTreeSet::new();
+                let round =
+                    Vec::from_iter(matches.extract_if(.., |found| groups.insert((found.key, found.nullifier_prefix))));
+                if round.is_empty() {
+                    break;
+                }
+                let by_position = BTreeMap::from_iter(round.iter().map(|found| (found.position, found)));
+                for delivery in self.fetch_outputs(&horizon, by_position.keys().copied().collect()).await? {
+                    if let Some(found) = by_position.get(&delivery.position)
+                        && self.state.keys.decrypt_note(&delivery.output).is_some()
+                    {
+                        lookups.entry(get_tag(found)).or_default().1.push(found.nullifier_prefix);
+                        mail.inputs.push(Input::Receive(delivery.into()));
+                    }
+                }
+            }
+            mail.progress.request_ends = Some(lookups);
             Ok(mail)
         })
         .await

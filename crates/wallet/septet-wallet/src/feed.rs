@@ -3,7 +3,7 @@
 use crate::records::{Partition, Records, Write, decode_value, encode_value};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_account::{Event, Failure, HistoryEntry, PaymentId};
+use septet_account::{Event, Failure, HistoryEntry, Instruction, PaymentId};
 
 /// Something that has changed the balance or ended a payment.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -14,6 +14,8 @@ pub enum FeedEvent {
     Failed(PaymentId, Failure),
     /// A restart of the ledger has removed an entry from the history.
     Lost(HistoryEntry),
+    /// Has the instruction of the [`Self::Failed`] that follows, if its attempt has expired or a restart has lost it.
+    Abandoned(Box<Instruction>, Failure),
 }
 
 impl FeedEvent {
@@ -22,6 +24,7 @@ impl FeedEvent {
             Event::Recorded(entry) => Some(Self::Recorded(entry.clone())),
             Event::Failed(id, failure) => Some(Self::Failed(*id, *failure)),
             Event::Lost(entry) => Some(Self::Lost(entry.clone())),
+            Event::Abandoned(instruction, failure) => Some(Self::Abandoned(instruction.clone(), *failure)),
             _ => None,
         }
     }

@@ -150,12 +150,18 @@ impl CreateReturnClaim {
 /// Gives the receipts time to reach the payees, prepares the paths of the next payment, and closes the wallet.
 ///
 /// A repeated payment can leave an operation to make, without which a restore would not know its new name.
-pub(super) async fn finish_payments(wallet: &Wallet, has_repetition: bool) -> Result<()> {
+pub(super) async fn finish_payments(context: &Context, wallet: &Wallet, has_repetition: bool) -> Result<()> {
     if has_repetition {
         wallet.wait_for_operations().await;
     }
     let complete_paths = tokio::time::timeout(DELIVERY_TIMEOUT, wallet.complete_paths());
     let _ = tokio::join!(wallet.wait_for_deliveries(DELIVERY_TIMEOUT), complete_paths);
+    if let Some(cause) = wallet.get_delivery_failure() {
+        context.output.print_notice(format!(
+            "A payee may not know of its payment yet: {cause}. Each `septet wallet sync` sends the receipt again for \
+             three days, and `septet wallet receipt` writes a file that the payee can import."
+        ));
+    }
     Ok(wallet.close()?)
 }
 
@@ -182,7 +188,7 @@ async fn pay_instruction(
         .with_context(|| format!("{reference} is paid, but its result cannot be printed"))?;
     let (id, entries) = (paid.payment.id, [HistoryEntry::Sent(paid.payment)]);
     tokio::try_join!(wallet.acknowledge_payment(id), wallet.mark_entries_reported(&entries))?;
-    finish_payments(wallet, paid.was_already_paid).await
+    finish_payments(context, wallet, paid.was_already_paid).await
 }
 
 fn print_payment(context: &Context, wallet: &Wallet, paid: &Paid) -> Result<()> {

@@ -47,7 +47,16 @@ pub(super) async fn finish_sync(context: &Context, wallet: &Wallet, pending: &[I
     let result = wallet.complete_pending_work().await;
     drop(progress);
     let (events, cursor) = wallet.list_unreported_events().await?;
-    print_report(context, wallet, &events, pending)?;
+    // Another command can have ended an attempt, and can have paid its id since.
+    let mut pending = pending.to_vec();
+    for event in &events {
+        if let FeedEvent::Abandoned(instruction, _) = event
+            && wallet.find_payment(instruction.id).await?.is_none()
+        {
+            pending.push((**instruction).clone());
+        }
+    }
+    print_report(context, wallet, &events, &pending)?;
     wallet.mark_events_reported(cursor).await?;
     Ok(result.and(wallet.close())?)
 }
@@ -74,6 +83,7 @@ fn print_report(context: &Context, wallet: &Wallet, events: &[FeedEvent], pendin
                 new_entries.retain(|other| *other != entry);
                 lost_rows.push(HistoryRow::new(wallet, entry));
             }
+            FeedEvent::Abandoned(..) => {}
             FeedEvent::Failed(id, failure) => {
                 unpaid.extend(pending.iter().find(|instruction| instruction.id == *id).map(|found| (found, *failure)));
             }

@@ -220,3 +220,59 @@ fn refuses_a_row_that_may_repeat_an_unmarked_payment_until_one_is_confirmed() {
     world.wallets[PAYER].inputs.push(Input::Import(history));
     assign_ids(&mut world, "February", &rows, RowCheck::Unconfirmed).unwrap();
 }
+
+/// Returns a world with two copies of a wallet that has money in several subaccounts, and the second copy's index.
+fn create_parallel_copies() -> (World, usize) {
+    let mut world = create_world(SHOP, 10_000);
+    run_payments(&mut world, PAYER, (100..164).map(|number| create_payment(number, 1, 1)).collect());
+    let copy = world.add_wallet(0, SHOP);
+    world.read_mailbox(copy);
+    world.wallets[PAYER].inputs.push(Input::Sync);
+    world.run_until_idle();
+    (world, copy)
+}
+
+#[test]
+fn pays_no_row_twice_from_two_copies_that_number_the_rows_differently() {
+    let (mut world, copy) = create_parallel_copies();
+    let rows = Vec::from_iter([5, 6, 7, 7, 8, 9].map(|amount| create_payment(0, 1, amount)));
+    let expected = world.get_balance(PAYER).total - 42;
+    let [all_rows, last_rows] =
+        [&rows[..], &rows[3..]].map(|rows| assign_ids(&mut world, "January", rows, RowCheck::None).unwrap());
+    world.wallets[PAYER].inputs.push(Input::PayBatch(all_rows));
+    world.wallets[copy].inputs.push(Input::PayBatch(last_rows.into_iter().rev().collect()));
+    world.run_until_idle();
+    take_results(&mut world, PAYER);
+    assert_eq!(run_batch(&mut world, "January", &rows), Ok(0));
+    world.check_final_state();
+    assert_eq!(world.get_balance(PAYER).total, expected);
+}
+
+#[test]
+fn forgets_only_the_unstarted_rows_of_an_interrupted_batch() {
+    let mut world = create_world(Settings::default(), 100);
+    let rows = [5, 6, 7].map(|amount| create_payment(0, 1, amount));
+    let named_rows = assign_ids(&mut world, "January", &rows, RowCheck::None).unwrap();
+    world.wallets[PAYER].inputs.extend([Input::PayBatch(named_rows), Input::Pay(vec![create_payment(1, 1, 20)])]);
+    world.run_until(has_submission);
+    world.restart_wallet(PAYER);
+    world.run_until_idle();
+    assert_eq!(take_results(&mut world, PAYER), [Ok(5), Ok(20)]);
+    assert_eq!(run_batch(&mut world, "January", &rows[..2]), Ok(1));
+    world.check_final_state();
+    assert_eq!(world.get_balance(PAYER).total, 69);
+}
+
+/// The ledger compares only the request keys, and the two operations consume the states of different subaccounts.
+#[test]
+#[should_panic(expected = "the name is paid twice")]
+fn known_issue_two_running_copies_pay_a_name_once() {
+    let (mut world, copy) = create_parallel_copies();
+    let previous_count = count_payments(&world);
+    let [first, second] =
+        [0, 1].map(|number| pay_request(&world.create_request(1, number, 5, u64::MAX)).with_id(create_id(1)));
+    world.pay_instructions(PAYER, vec![first]);
+    world.pay_instructions(copy, vec![create_payment(2, 1, 5), second]);
+    world.run_until_idle();
+    assert_eq!(count_payments(&world), previous_count + 2, "the name is paid twice");
+}

@@ -6,6 +6,7 @@ mod page;
 pub use listener::MailListener;
 pub(crate) use page::PageRuns;
 
+use crate::lookups::RequestLookups;
 use crate::records::Key;
 use crate::{Network, NetworkError, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +16,6 @@ use septet_ledger::GatewayId;
 use septet_mailbox::{Cursor, OwnerKey, Snapshot};
 use septet_mailbox_client::OwnerSession;
 use septet_oblivious::get_time_ms;
-use std::collections::BTreeMap;
 use std::time::Duration;
 use tokio::time::{Instant, timeout, timeout_at};
 
@@ -39,6 +39,8 @@ pub struct Mail {
     pub has_more: bool,
     /// Whether a host has a snapshot that this copy of the wallet had not seen, so that another copy may have paid.
     pub has_other_copy: bool,
+    /// Whether the hosts have answered, and none has a snapshot. A restore then lacks all that they may have lost.
+    pub lacks_snapshot: bool,
     /// The argument of [`Network::accept_mail`].
     pub progress: MailProgress,
 }
@@ -50,7 +52,7 @@ pub struct MailProgress {
     /// The newest restart that the following positions reflect.
     restart_time_ms: u64,
     pub(crate) public_notes_end: Option<u64>,
-    pub(crate) request_ends: Option<BTreeMap<[u8; 16], u64>>,
+    pub(crate) request_ends: Option<RequestLookups>,
     scan_end: Option<u64>,
 }
 
@@ -147,7 +149,7 @@ impl Network {
         let (deliveries, end, note_count) = self.scan_window(start, MAX_FALLBACK_SCAN_COUNT).await?;
         let inputs = deliveries.into_iter().map(|delivery| Input::Receive(delivery.into())).collect();
         let progress = MailProgress { scan_end: Some(end), ..MailProgress::default() };
-        Ok(Mail { inputs, has_more: end < note_count, has_other_copy: false, progress })
+        Ok(Mail { inputs, has_more: end < note_count, progress, ..Mail::default() })
     }
 
     async fn read_mailboxes(&self) -> Result<Mail> {
@@ -180,6 +182,7 @@ impl Network {
         let mut mail = Mail::default();
         // One host's complete record makes up for the other's gap.
         mail.inputs.extend(pages.iter().all(|page| page.has_gap).then_some(Input::RecordGap));
+        mail.lacks_snapshot = pages.iter().all(|page| page.position.snapshot_version == 0);
         pages.into_iter().for_each(|page| mail.append_mail(page.mail));
         Ok(mail)
     }

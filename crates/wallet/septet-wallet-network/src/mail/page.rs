@@ -61,7 +61,10 @@ impl Network {
             (snapshot_version, mail.has_other_copy) = (snapshot.version, true);
             mail.inputs.push(Input::MergeSnapshot(snapshot.content.to_vec()));
         }
-        let has_gap = inbox.continuity != Continuity::Continued && !mail.has_other_copy;
+        // The cursor of a mailbox that has had no message yet shows no loss, but the version of its snapshot does.
+        let is_continued =
+            inbox.continuity == Continuity::Continued && inbox.snapshot_version >= position.snapshot_version;
+        let has_gap = !is_continued && !mail.has_other_copy;
         for message in inbox.messages {
             mail.inputs.extend(match message {
                 Message::Notice(notice) => self.convert_notice(notice),

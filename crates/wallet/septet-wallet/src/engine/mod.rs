@@ -53,6 +53,8 @@ pub(crate) struct Activity {
     pub has_due_reads: bool,
     /// The number of receipts that are on their way to a payee's hosts.
     pub delivery_count: usize,
+    /// The last failure of such a receipt.
+    pub delivery_failure: Option<WalletError>,
     /// Why the wallet takes no more steps.
     pub stop_cause: Option<WalletError>,
 }

@@ -65,6 +65,7 @@ pub(crate) struct Draft<'a> {
 #[derive(Default)]
 struct AnswerSummary {
     failure: Option<WalletError>,
+    delivery_failure: Option<WalletError>,
     has_progress: bool,
     /// The certified operations that this process has submitted.
     own_receipts: BTreeMap<Sequence, Vec<u8>>,
@@ -174,6 +175,9 @@ impl Store {
             }
             Err(error) => Some(error.clone()),
         };
+        if completion.class == RequestClass::Receipt && error.is_some() {
+            summary.delivery_failure.clone_from(&error);
+        }
         match error.filter(|_| completion.class == RequestClass::Foreground) {
             Some(WalletError::Rejected(_)) if self.refusal_count < MAX_CONSECUTIVE_REFUSALS => self.refusal_count += 1,
             // This step applies the restart, and the core repeats the request.
@@ -324,6 +328,7 @@ impl Store {
             activity.attempt_count = self.account.as_ref().map_or(0, |account| account.get_balance().attempt_count);
             activity.has_due_reads = self.account.as_ref().is_some_and(Account::has_due_reads);
             activity.delivery_count = delivery_count;
+            activity.delivery_failure = summary.delivery_failure.or(activity.delivery_failure.take());
         });
         replies.into_iter().for_each(|reply| reply(Ok(())));
         Ok((output.requests, output.wake_time_ms))

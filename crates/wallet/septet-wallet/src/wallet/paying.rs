@@ -3,7 +3,7 @@
 use super::{SyncOptions, Wallet};
 use crate::engine::{Draft, Outcome, Store};
 use crate::{Result, WalletError};
-use septet_account::{Failure, Input, Instruction, PaymentGroup, PaymentId, RowCheck, SentPayment};
+use septet_account::{Failure, Input, Instruction, PaymentGroup, PaymentId, RowCheck, SentPayment, Terms};
 use septet_ledger::{RuleVersion, view::CommittedOperation};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -60,8 +60,8 @@ impl Store {
         Ok(self.account.as_ref().map(|account| account.find_payment(&self.records, id)).transpose()?.flatten())
     }
 
-    fn is_pending(&self, id: PaymentId) -> bool {
-        self.account.as_ref().is_some_and(|account| account.find_pending(id).is_some())
+    fn find_pending_terms(&self, id: PaymentId) -> Option<Terms> {
+        self.account.as_ref()?.find_pending(id).map(Instruction::to_terms)
     }
 }
 
@@ -117,13 +117,22 @@ impl Wallet {
         }
     }
 
+    /// Returns once the wallet can pay and every earlier payment has ended.
+    async fn wait_for_pending_payments(&self) -> Result<()> {
+        // The core resumes its work at its first input.
+        self.apply_input(Input::Pay(Vec::new())).await?;
+        let failure_count = self.engine.get_failure_count();
+        self.engine.wait_until(failure_count, |_, status| status.is_ready() && status.pending_count == 0).await
+    }
+
     /// Does all that can still fail without leaving `instruction` pending: it reads the ledger's context, and the
     /// mailboxes if the known funds are short.
     async fn prepare_payment(&self, instruction: &Instruction) -> Result<()> {
         self.engine.preload_proving_key();
         let (status, id) = (self.get_status(), instruction.id);
-        let find_id = move |store: &Store| Ok((store.is_pending(id), store.find_payment(id)?.is_some()));
-        let (is_pending, is_paid) = self.engine.read_store(find_id).await?;
+        let find_id = move |store: &Store| Ok((store.find_pending_terms(id), store.find_payment(id)?.is_some()));
+        let (pending_terms, is_paid) = self.engine.read_store(find_id).await?;
+        let is_pending = pending_terms.is_some();
         let is_short = status.available < instruction.amount.into() && !is_pending && !is_paid;
         let prepare = async {
             if is_short || !status.is_registered || status.is_restoring {
@@ -131,6 +140,10 @@ impl Wallet {
             }
             // This also shows any restart, which may have lost an earlier payment of the id.
             self.read_context().await?;
+            // The id conflicts with other terms only if their payment commits.
+            if pending_terms.is_some_and(|terms| terms != instruction.to_terms()) {
+                self.wait_for_pending_payments().await?;
+            }
             if !is_paid && self.get_shared_network().get_circuit(false).is_none() {
                 self.get_shared_network().fetch_circuit(false).await?;
             }
@@ -195,7 +208,7 @@ impl Wallet {
     }
 
     /// Pays the rows of the batch `batch_name` that are not paid yet, concurrently. It starts none unless all are valid
-    /// and the balance covers them.
+    /// and the balance covers them. Earlier payments end first. Closing the wallet drops the rows that have not started.
     ///
     /// `is_confirmed` says that no row repeats a payment of version 0.1.0, which did not record its batch.
     pub async fn pay_batch(&self, batch_name: &str, instructions: Vec<Instruction>, is_confirmed: bool) -> BatchReport {
@@ -243,7 +256,7 @@ impl Wallet {
             self.request_operation_search().await?;
             self.update_balance(SyncOptions::default()).await?;
             self.get_shared_network().fetch_circuit(false).await?;
-            self.engine.wait_until(self.engine.get_failure_count(), |_, status| status.is_ready()).await
+            self.wait_for_pending_payments().await
         };
         prepare.await.map_err(|error| if had_pending_payments { error.into_pending() } else { error })?;
         let instructions = self.assign_row_ids(batch_name, instructions, is_confirmed).await?;
@@ -251,7 +264,7 @@ impl Wallet {
         let ids: Vec<_> = instructions.iter().map(|instruction| instruction.id).collect();
         let indexes: BTreeMap<_, _> = ids.iter().copied().zip(0..).collect();
         let failure_count = self.engine.get_failure_count();
-        let mut outcomes = self.queue_payments(ids, Input::Pay(instructions.clone())).await?;
+        let mut outcomes = self.queue_payments(ids, Input::PayBatch(instructions.clone())).await?;
         let (mut first_failure, mut failed_amount) = (None, 0);
         for ended_count in 0..indexes.len() {
             self.engine.report_progress("Paying", ended_count as u64, indexes.len() as u64);
@@ -316,6 +329,11 @@ impl Wallet {
     pub async fn wait_for_deliveries(&self, max_duration: Duration) -> bool {
         let wait = self.engine.wait_until(u64::MAX, |activity, _| activity.delivery_count == 0);
         matches!(tokio::time::timeout(max_duration, wait).await, Ok(Ok(())))
+    }
+
+    /// Returns why a receipt has last failed to reach its payee's hosts, such as a full mailbox, since the wallet was opened.
+    pub fn get_delivery_failure(&self) -> Option<WalletError> {
+        self.engine.activity.borrow().delivery_failure.clone()
     }
 
     pub(super) async fn apply_input(&self, input: Input) -> Result<()> {

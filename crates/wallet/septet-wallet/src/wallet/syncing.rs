@@ -45,6 +45,7 @@ impl Draft<'_> {
         self.store.state.is_snapshot_outdated |= !mail.inputs.is_empty();
         self.store.state.may_lack_operations |= mail.has_other_copy;
         self.inputs.extend(mail.inputs);
+        self.inputs.extend((mail.lacks_snapshot && !self.store.state.is_complete).then_some(Input::RecordGap));
         self.inputs.push(Input::RecordAccess);
         self.engine.network.accept_mail(mail.progress);
         mail.has_more

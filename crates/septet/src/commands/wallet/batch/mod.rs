@@ -61,7 +61,7 @@ pub(super) async fn pay_file(
     if let Some(error) = error {
         // The repeated command writes any receipt that fails here.
         receipt::write_receipts(context, wallet, receipt_directory, &new_payments).await.ok();
-        pay::finish_payments(wallet, new_payments.len() < payments.len()).await.ok();
+        pay::finish_payments(context, wallet, new_payments.len() < payments.len()).await.ok();
         // `id_conflict` already says that an earlier run has paid.
         let is_partly_paid = !new_payments.is_empty() || !payments.is_empty() && error.error != WalletError::IdConflict;
         return Err(describe_error(error, &locations, summary, is_partly_paid));
@@ -91,5 +91,5 @@ pub(super) async fn pay_file(
     context.output.print(&value, text)?;
     let entries: Vec<_> = payments.iter().map(|paid| HistoryEntry::Sent(paid.payment.clone())).collect();
     wallet.mark_entries_reported(&entries).await?;
-    pay::finish_payments(wallet, new_payments.len() < payments.len()).await
+    pay::finish_payments(context, wallet, new_payments.len() < payments.len()).await
 }
