@@ -58,6 +58,29 @@ They are [an open bug](bugs/fixed/equal-expiries-share-a-fingerprint.md) with it
 Another model found the change to the test of lost blocks as strict as before. It found `f642814` less strict: two valid files are no longer expected refusals, and no test required the refusal of a shifted
 semicolon file. That hid [a bug](bugs/fixed/payroll-semicolon-shift-pays-gross.md), whose file is now in the test.
 
+## The wallet's cluster tests on account states
+
+The model that ported these tests lists its changes here. No other model has checked them yet.
+
+| Test | Change | Reason |
+|---|---|---|
+| `reads_each_note_in_a_session_of_its_own`, `gives_each_merge_its_own_context`, `restarts_a_session_when_the_ledger_has_become_busy` | Deleted | Mailboxes deliver notes, nothing merges, and a bank sees only a relay's connections. The tests of `privacy.rs` and `scale.rs` check that a payment reads nothing at the banks |
+| `closes_each_session_after_its_last_request`, `isolates_requests_through_socks5_proxy` | Run on a ledger without relays. The first has no monitor | Only there has a wallet connections to banks |
+| `bounds_the_reads_of_a_cohort_whatever_one_account_receives` | Checks the first read instead of its connection | The same |
+| `separates_a_first_payment_from_its_sync_and_download` | Checks only the anchor | The same |
+| The three recoveries of `lost_blocks.rs` | False claims are still ignored. The two frozen cases are in `freezes.rs`, without a recovery | A wallet recovers only from a certified restart, which the core's model and `tests/cases` have |
+| `releases_notes_after_expiry` | Its kills at each request moved to `deliveries.rs` | They now include the requests to hosts |
+| `writes_the_receipt_that_a_delayed_payment_needs` | Checks that the payee gets the payment | It needs no file |
+| `finds_what_a_newer_copy_did_in_a_plain_sync` | No repeated tag | Requests have no counter |
+| `pays_no_row_twice_beside_a_delayed_payment` | A lost copy's payment may commit late, but no row is paid twice | Subaccounts are independent |
+| `refuses_a_changed_paid_row_that_followed_an_unpaid_one` | `id_conflict` in both runs, with the exact balance | The pending row ends before the batch starts |
+| `reads_no_output_with_a_copied_tag` | Only the payments of requests | States have no tag that a wallet looks for |
+| `spends_fragmented_balance` | Pays with a shop's options, and checks no progress reports | **Weaker.** A person's wallet absorbs its 1,000 notes one after another |
+| The restore in `sends_the_same_requests_for_every_account`, the second page of an interrupted restore, and the withdrawal after a freeze that the wallet has not seen | Expected to fail | **Regressions**, which the known issues list |
+| The payment of `operations/relays.rs` | A wallet commits it through the failing relays, and the test submits it again | A wallet no longer returns an unsubmitted payment |
+
+The tests of row ids are those of `old_copies.rs`, and all remain. `pays_withdraws_and_proves_a_payment` changes each byte of an account operation's receipt file.
+
 ## Scripts that were wrong
 
 - **[The identity secret](bugs/fixed/identity-secret-survives-result-key.md).** The script gives the thief the new result key, with which an

@@ -6,15 +6,15 @@ A model testing privacy froze an account whose withdrawal was pending. Each `syn
 to a newly frozen account, and those are public.
 
 Before any repeated submission the wallet now reads the freeze list, in another session. If it is frozen, it only looks up whether the payment has committed or expired. That costs a session and a delay for each
-resubmission. `submits_nothing_while_frozen` shows it.
+resubmission. `submits_nothing_while_frozen_and_reports_a_later_commit` shows it.
 
 After an unfreeze, the next payment of those notes had the attempt's nullifiers, and so was attributed too. The wallet now records the notes of every attempt that expires or that another
 copy supersedes, and merges them before they pay anyone. Banks recognize only that merge. It costs one payment, and cannot pay twice, because the attempt can no longer
-commit. `merges_the_notes_of_an_expired_attempt_before_paying_with_them` shows it. The ledger has no trace of an attempt, so a wallet that is restored in between omits the merge.
+commit. `reports_an_expiry_while_frozen_and_pays_without_the_exposed_nullifiers` shows it. The ledger has no trace of an attempt, so a wallet that is restored in between omits the merge.
 
 A model reading that fix noted that the merge then directly precedes the next payment, however late that is. A delay hides a payment among 13,500, but a withdrawal only among the withdrawals at its paying bank.
 `sync` now makes the merge as soon as the account is not frozen. Banks learn within 4.5 s when that sync was, as they can [by deposits](../../../docs/wallet.md#what-banks-learn).
-`merges_the_notes_of_an_expired_attempt_in_a_sync` failed without it.
+`consumes_the_state_of_an_expired_attempt_in_the_sync_that_reports_it` shows it.
 
 A withdrawal that was the first command after the unfreeze still followed the merge within seconds. It would have to wait for 10,000 others at its bank: 39 minutes if 1% of 3,000 payments/s are withdrawals
 and the banks pay equal shares, and without bound if they are fewer. The wallet now refuses withdrawals with `linkable_withdrawal` for one to four hours after the merge, unless the user gives `--allow-linking`.
@@ -33,3 +33,6 @@ If the same payment is completed after an unfreeze, banks recognize it. Within t
 would not help a withdrawal, whose amount and paying bank are public, or the payment of a request, 13 bytes of whose tag are fixed. It would help a payment to a bare address
 whose freeze ends within the hour. We did not build that, because it needs two pending payments with the same notes.
 `known_issue_exposed_nullifier_is_not_paid_after_an_unfreeze` shows it.
+
+The wallet of account states has lost one part of the fix. It delays withdrawals only if a witness has shown its account frozen, and it requests no changes of the freeze list while the root is the same. It therefore misses a freeze that begins and ends
+between two commands. A fix must request the changes for an expired attempt, and pass the result to the core. `known_issue_withdrawal_waits_after_an_unseen_freeze` shows it.

@@ -21,6 +21,7 @@ async fn interrupt_withdrawal(network: &Network) -> (User, ProvenOperation, Orde
     let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [user.get_address().account_id]);
     let order_id = commit_order(&network.devnet, &freeze).await;
     network.wait_for_all_banks().await;
+    network.wait_for_freeze_root().await;
     user.gateways.set_policy(|_| Behavior::Forward);
     user.gateways.take_exchanges();
     (user, attempt, order_id)
@@ -29,6 +30,7 @@ async fn interrupt_withdrawal(network: &Network) -> (User, ProvenOperation, Orde
 async fn lift_freeze(network: &Network, order_id: OrderId) {
     commit_order(&network.devnet, &OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [order_id])).await;
     network.wait_for_all_banks().await;
+    network.wait_for_freeze_root().await;
 }
 
 fn list_nullifiers(body: &AccountBody) -> [Nullifier; 2] {

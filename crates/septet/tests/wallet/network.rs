@@ -197,5 +197,6 @@ impl Network {
         let request = OrderRequest::new_sample(OrderKind::Freeze, &rand::random::<u64>().to_string(), accounts);
         common::commit_order(&self.devnet, &request).await;
         self.wait_for_all_banks().await;
+        self.wait_for_freeze_root().await;
     }
 }

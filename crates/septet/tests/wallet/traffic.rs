@@ -163,9 +163,25 @@ impl Network {
         self.deliver_receipts(payee, operations.filter_map(|(committed, output)| output.and(Some(committed)))).await;
     }
 
-    pub async fn deliver_receipts(&self, payee: &Address, operations: impl IntoIterator<Item = CommittedOperation>) {
+    fn connect_hosts(&self) -> MailboxClient {
         let discovery = Discovery::from_network(&self.devnet.network).unwrap().unwrap();
-        let hosts = MailboxClient::new(ObliviousClient::new(discovery, RelayOptions::new(None).unwrap()));
+        MailboxClient::new(ObliviousClient::new(discovery, RelayOptions::new(None).unwrap()))
+    }
+
+    /// Waits until every host serves the banks' freeze root.
+    pub async fn wait_for_freeze_root(&self) {
+        let (hosts, expected) = (self.connect_hosts(), self.get_checkpoint().await.freeze_root);
+        for host in hosts.list_hosts() {
+            wait_until("the host has the freeze root", async || {
+                let response = hosts.send_request(&host, &septet_mailbox::GetContext { min_note_count: 0 }).await;
+                response.is_ok_and(|response| response.certified_checkpoint.checkpoint.freeze_root == expected)
+            })
+            .await;
+        }
+    }
+
+    pub async fn deliver_receipts(&self, payee: &Address, operations: impl IntoIterator<Item = CommittedOperation>) {
+        let hosts = self.connect_hosts();
         let deliver_receipt = async |committed| {
             let message = Message::Receipt(Receipt { committed, location: None }.into());
             let mut delivery = hosts.prepare_delivery(&payee.encryption_key, &message, &mut rand::rng()).unwrap();

@@ -46,6 +46,8 @@ impl User {
         let wallet = user.open_with_options(network.create_options(Options::default()).await);
         wallet.wait_for_registration(TIMEOUT).await.unwrap();
         assert!(wallet.get_status().is_registered);
+        // As `register` does. The registration is the first entry.
+        wallet.mark_entries_reported(&wallet.list_history().await.unwrap()[..1]).await.unwrap();
         user
     }
 

@@ -60,7 +60,9 @@ pub(super) async fn pay_file(
     let summary = format!("{} of {} rows are paid", payments.len(), rows.len());
     if let Some(error) = error {
         // The repeated command writes any receipt that fails here.
-        receipt::write_receipts(context, wallet, receipt_directory, &new_payments).await.ok();
+        // Those of earlier payments need the banks, which a pending payment has not reached.
+        let selected = if error.error.is_pending() { &new_payments } else { &payments };
+        receipt::write_receipts(context, wallet, receipt_directory, selected).await.ok();
         pay::finish_payments(context, wallet, new_payments.len() < payments.len()).await.ok();
         // `id_conflict` already says that an earlier run has paid.
         let is_partly_paid = !new_payments.is_empty() || !payments.is_empty() && error.error != WalletError::IdConflict;
