@@ -4,7 +4,7 @@ use crate::common::{TIMEOUT, retry_until_ok, wait_until};
 use crate::gateway::{Behavior, Exchange, HostBehavior, get_account_body};
 use crate::network::{HOME_BANK, Network, read_metric};
 use crate::user::{User, select_after};
-use septet_api::endpoint::{PAYMENTS, PROVING_KEY, STATUS};
+use septet_api::endpoint::{PAYMENTS, PROVING_KEY_PART, STATUS};
 use septet_api::reads::{
     ContextAnswer, ContextContent, ContextRead, DirectoryKind, DirectoryLayout, ReadRequest, Share, Table, TableRead,
 };
@@ -95,7 +95,7 @@ fn alter_result(result: &mut Vec<u8>) {
 fn choose_false_answer(index: usize, exchange: &Exchange, old_context: &ContextAnswer) -> Behavior {
     match index {
         0 => Behavior::CorruptResponse,
-        1 if exchange.path.starts_with(PROVING_KEY.get_prefix()) => Behavior::RespondSlowly,
+        1 if exchange.path.starts_with(PROVING_KEY_PART.get_prefix()) => Behavior::RespondSlowly,
         1 => Behavior::DropRequest,
         2 => Behavior::DropResponse,
         3 => Behavior::Reject(ErrorCode::SpentNullifier),

@@ -6,7 +6,7 @@ use crate::network::Network;
 use crate::proxy::{Usernames, relay_connection};
 use crate::sessions::create_withdrawal;
 use crate::user::User;
-use septet_api::endpoint::PROVING_KEY;
+use septet_api::endpoint::PROVING_KEY_PART;
 use septet_api::reads::{ContextContent, ContextRead, Share, Table};
 use septet_crypto::{AccountId, BankId, encode};
 use septet_ledger::{AccountBody, AccountKind, ProvenOperation};
@@ -214,7 +214,7 @@ async fn takes_the_anchor_of_a_first_payment_after_its_download() {
     let (download_sender, mut downloads) = tokio::sync::mpsc::unbounded_channel();
     user.gateways.set_policy(move |exchange| {
         let (sender, receiver) = tokio::sync::oneshot::channel::<()>();
-        if exchange.path.starts_with(PROVING_KEY.get_prefix()) {
+        if exchange.path.starts_with(PROVING_KEY_PART.get_prefix()) {
             download_sender.send(sender).ok();
         }
         Behavior::ForwardAfter(receiver)
@@ -306,7 +306,7 @@ async fn isolates_requests_through_socks5_proxy() {
             exchange.list_tables().iter().any(|table| matches!(table, Table::Keys(_) | Table::Directory(_)));
         let purpose = if exchange.is_submission() { Some(exchange.body.to_vec()) } else { is_lookup.then(Vec::new) };
         uses_by_username.entry(username).or_default().extend(purpose);
-        let is_public = [PROVING_KEY.get_prefix(), "/v1/directory", "/v1/status", "/v1/parameters"]
+        let is_public = [PROVING_KEY_PART.get_prefix(), "/v1/directory", "/v1/status", "/v1/parameters"]
             .iter()
             .any(|path| exchange.path.starts_with(path));
         assert!(
