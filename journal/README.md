@@ -10,10 +10,10 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 
 | File | Subject |
 |---|---|
-| [payment-circuit](payment-circuit.md) | How the payment circuit stays below 2^15 constraints. |
 | [account-circuits](account-circuits.md) | Why accounts get hidden states, and what the account and sweep circuits cost. |
 | [prover](prover.md) | Why Septet has its own prover, and where a proof's time goes. |
 | [proof-ceremony](proof-ceremony.md) | How banks run the proof ceremony over the ledger while two are silent. |
+| [genesis-circuits](genesis-circuits.md) | How a new ledger gets its two circuits. |
 | [circuit-replacement](circuit-replacement.md) | How a running ledger replaces a flawed circuit. |
 | [freeze-tree](freeze-tree.md) | How banks and wallets keep up with a freeze list of a million accounts. |
 
@@ -111,21 +111,30 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 
 | File | Subject |
 |---|---|
+| [wallet-core](wallet-core.md) | The core of a wallet with account states, which does no I/O. |
+| [wallet-network](wallet-network.md) | How a wallet verifies relays, mailbox hosts and banks, and fails over between them. |
+| [wallet-driver](wallet-driver.md) | The store, the loop and the prover around that core. |
+| [wallet-importer](wallet-importer.md) | How a wallet migrates from the first circuit. |
+| [shop-server](shop-server.md) | The long-running wallet of a shop. |
 | [private-reads](private-reads.md) | Why wallets read the ledger from three banks at once. |
+
+## The wallet of the first circuit
+
+That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its circuit. Most files about wallets and shops in `bugs/fixed` concern that code too.
+
+| File | Subject |
+|---|---|
+| [payment-circuit](payment-circuit.md) | How the first circuit stays below 2^15 constraints. |
+| [note-merging](note-merging.md) | How a wallet merges many notes. |
+| [request-nonce](request-nonce.md) | Why numbered payment requests needed a random nonce. |
 | [unlinkable-reads](unlinkable-reads.md) | How the names of tables linked a wallet's requests, and the remedy. |
 | [repeated-tags](repeated-tags.md) | Copied tags, first syncs, and the observer that measures leaks. |
-| [request-nonce](request-nonce.md) | Why numbered payment requests needed a random nonce. |
-| [note-merging](note-merging.md) | How a wallet merges many notes. |
-| [shop-server](shop-server.md) | The long-running wallet of a shop. |
 | [wallet-latency](wallet-latency.md) | Where the time of a wallet command goes. |
 | [wallet-sessions](wallet-sessions.md) | Whole wallets under load and faults. |
 | [wallet-profiles](wallet-profiles.md) | Profiles of the wallet's missed targets. |
 | [wallet-halts](wallet-halts.md) | Why syncs and restores did not end on large ledgers. |
-| [wallet-importer](wallet-importer.md) | How a wallet migrates from the first circuit. |
 | [wallet-sync](wallet-sync.md) | The first design of sync and restore, which private reads replaced. |
 | [wallet-cohorts](wallet-cohorts.md) | The first design that hid an account in a wallet's requests, which private reads replaced. |
-| [wallet-core](wallet-core.md) | The core of a wallet with account states, which does no I/O. |
-| [wallet-driver](wallet-driver.md) | The store, the loop and the prover around that core. |
 
 ## Files that users supply
 
@@ -159,7 +168,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [deployment-check](deployment-check.md) | The package, the systemd unit and the alert rules in use. |
 | [privacy-check](privacy-check.md) | What banks could see of a wallet's private reads. |
 | [cryptography-review](cryptography-review.md) | A review of the cryptography. |
-| [circuit-review](circuit-review.md) | The payment circuit and the share proofs, compared with their papers. |
+| [circuit-review](circuit-review.md) | The first circuit and the share proofs, compared with their papers. |
 | [account-circuit-review](account-circuit-review.md) | A review of the account and sweep circuits. |
 | [key-and-ceremony-review](key-and-ceremony-review.md) | Key generation and the ceremony, compared with their papers. |
 | [commit-path-review](commit-path-review.md) | A review of the commit path, snapshots and committee changes. |

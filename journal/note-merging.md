@@ -1,5 +1,7 @@
 # Merging notes
 
+The wallet no longer merges notes. It absorbs them into [account states](account-circuits.md).
+
 **Problem.** A payment has two inputs, so a merchant pays one proof for each note that it receives. Input 0 must have the
 registration flag, and a new wallet has one such note, so 1,000 merges in sequence would wait for 1,000 anchors: 17 minutes.
 

@@ -1,5 +1,7 @@
 # Payment circuit
 
+This is the first circuit, which only ledgers of 0.3.0 or earlier have. [Account circuits](account-circuits.md) have replaced it.
+
 **Problem.** The circuit must stay below 2¹⁵ constraints, or the prover's FFTs and largest multi-scalar multiplication
 double. It must also be small enough to read, since one missing constraint creates money.
 

@@ -1,5 +1,7 @@
 # Repeated tags, first syncs and the observer
 
+This entry is about the wallet of the first circuit. [The current wallet](wallet-network.md) gets its payments from mailboxes, and makes these reads only when it searches at the banks.
+
 The aim is that no request lets two banks narrow a payment to fewer than 10,000 accounts, or link a wallet's payments. Copied tags no longer do either.
 [Other ways remain](#what-remains). Figures are calculated for 25 million accounts and 3,000 payments/s, unless they name a test.
 

@@ -1,5 +1,7 @@
 # A random nonce in each request
 
+Only the requests of 0.3.0 and earlier are numbered. [The current wallet](wallet-core.md#requests) gives each a random name, and needs no nonce.
+
 **Problem.** A restore must enumerate the tags of requests, so two copies of a wallet can issue the same one. The fingerprint covered only the tag and the expiry, and three open bugs were cases
 in which that did not tell two requests apart.
 

@@ -1,5 +1,7 @@
 # Unlinkable reads
 
+This entry is about the wallet of the first circuit. [The current wallet](wallet-network.md) gets its payments from mailboxes, and makes these reads only when it searches at the banks.
+
 **Problem.** [A check](privacy-check.md) found that the shares hide the row, but the tables' names link requests. Two banks could chain
 syncs, and narrow 2.6% of payments to a median of two. Calculated figures assume 25 million accounts, 3,000 payments/s and three syncs a day.
 

@@ -1,5 +1,7 @@
 # Why wallets halted
 
+This entry is about the wallet of the first circuit, which is deleted. [The wallet's driver](wallet-driver.md) describes its successor.
+
 **Problem.** A restore ran for 27 minutes on a ledger of 2.5 million notes. The benchmark's real wallets had no result after 120 s on ledgers of
 over ten million payments. These had different causes. All times here are single runs of the development profile, at a load average of 100 to 300 on 32 cores.
 

@@ -1,5 +1,7 @@
 # Latency of wallet commands
 
+This entry is about the wallet of the first circuit, which is deleted. [The wallet's driver](wallet-driver.md) describes its successor.
+
 **Problem.** A whole `septet wallet pay` on eight cores should take under 0.5 s, and three of nine runs took longer.
 
 ## Huge pages

@@ -1,5 +1,7 @@
 # Wallet sessions under load and faults
 
+This entry is about the wallet of the first circuit, which is deleted. [The wallet's driver](wallet-driver.md) describes its successor.
+
 **Problem.** The benchmark's wallets only submitted, over shared connections without TLS, and `pay` was timed only on loopback without
 lying banks. [Performance](../docs/performance.md#wallet) has the figures of `wallets.toml` and `tools/measure-wallet`, which replace both.
 

@@ -8,7 +8,7 @@ Sixteen starts that were killed after 4 to 7 s took the wallet file from 65 to 4
 **Cause.** A start saves its reservations before the payment that records them. The next start neither issued nor cancelled them, and reserved further ones.
 
 **Fix.** It frees the indexes that no copy can have issued, because the ledger has no record of them, and reserves those again. The same starts now end at 122 kB.
-A kill between that payment's submission and its result still [leaves one pool watched](../open/wallet-and-shop-work-grows-with-load.md).
+A kill between that payment's submission and its result still [leaves one pool watched](../fixed/wallet-and-shop-work-grows-with-load.md).
 
 **The pause in sales had another cause.** A start keeps the progress of its sync, but needs longer than most of those intervals. These times to `is_ready` are from two runs
 at 840 payments/s, at load averages of up to 440 on 32 cores:

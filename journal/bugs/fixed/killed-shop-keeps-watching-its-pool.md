@@ -9,6 +9,6 @@ Status: fixed
 **Fix.** The server keeps the range of its unissued indexes in a locked file of `/dev/shm`, which no backup puts back, and updates it before each request. The next
 start cancels that range. Trusting the database was rejected because it loses payments, and issuing the old pool again because two copies would share tags.
 
-**Cost.** One write to memory for each request. [A power loss](../open/wallet-and-shop-work-grows-with-load.md) still leaves the pool watched.
+**Cost.** One write to memory for each request. [A power loss](../fixed/wallet-and-shop-work-grows-with-load.md) still leaves the pool watched.
 
 **Test.** `stops_watching_the_pool_of_a_killed_server` and `watches_a_request_that_followed_the_copy_of_a_running_server`.
