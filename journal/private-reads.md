@@ -137,3 +137,21 @@ settlement. They are calculated from the costs in the [operator's guide](../docs
 | 3,800 contexts/s | 2 |
 | 12,000 lookups/s in 16 directories | 3 to 5 |
 | 370 notes/s | 0.2 from the cache, and about 100 without it |
+
+## The schedule of retries
+
+A wallet asks three random banks for the reads of one session, and keeps to those that answer. If the first of them took time `t`, the **straggler delay** is 40 ms, a quarter of `t`,
+and the part of `t` above 250 ms.
+
+| Event | Next step |
+|---|---|
+| A bank fails, or a session's first handshake is done and another is not after the straggler delay | The wallet connects to two more banks, and sends them nothing yet. |
+| The first three answers to a context, a status or a change do not combine | Each group of three among the other four banks gets new shares, in parallel. |
+| One bank has answered, and another has not after the straggler delay | Two more banks get the missing shares. A large table extends the delay. Each further bank is asked after twice the previous wait. |
+| A bank returns an error | Another bank gets its share. |
+| No bank has answered after 2 s | One more bank is asked. |
+| A bank is sending its answer | At most three banks are asked at a time. |
+| Three banks are `overloaded` or `unavailable` | The wallet waits 1, 2 and then 4 s, times a random factor of 0.5 to 1.5. |
+| After 2 s every bank has been asked, and fewer than three that have not failed hold a missing share | New shares go first to the banks that have answered. A further restart waits while a bank is sending. |
+| Three answers have had different roots, as when banks lag | The read counts only answers with equal roots, and asks further banks until three agree. Those get new shares if two hold the same. |
+| The answers do not combine | New shares go to the three banks that avoid the most pairs of banks which could have caused every failure so far. |
