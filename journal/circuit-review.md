@@ -60,7 +60,7 @@ outputs are unique; the tests with dishonest witnesses check that they are the s
 
 | Subject | Comparison |
 |---|---|
-| Statement | Conditions 1(a) to 1(e) and 2 of Zerocash's `POUR` are present. The input sum may exceed 2⁶⁴, but cannot wrap. Condition 1(f), for the one-time signature, is absent: [payments.md](../docs/protocol/payments.md#statement) now states the assumption that replaces it |
+| Statement | Conditions 1(a) to 1(e) and 2 of Zerocash's `POUR` are present. The input sum may exceed 2⁶⁴, but cannot wrap. Condition 1(f), for the one-time signature, is absent: [payments.md](payment-circuit.md#the-statement) now states the assumption that replaces it |
 | Jubjub gadgets | The six constraints of an addition and five of a doubling are Zcash's with `a = -1`, and `d` moved into the denominators |
 | Setup, prover | The elements of `σ`, and `A`, `B` and `C`, are those of Groth's 3.2. The quotient's single coset was derived again |
 | Poseidon | 8 + 57 and 8 + 60 rounds are Table 2's for 128 bits. Domains use the capacity as in 4.2, with other constants. By computation, element 0's unit vector is cyclic for `M^k` and its transpose for all `k ≤ 4t` |
