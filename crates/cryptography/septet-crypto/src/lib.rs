@@ -10,6 +10,7 @@ mod escrow_point;
 mod field;
 mod freeze_tree;
 mod identifier;
+mod memo;
 mod merkle;
 mod note;
 mod note_tree;

@@ -1,14 +1,26 @@
 //! What the note tree and the freeze tree share: four children per node, and zero as the empty leaf.
 
 use crate::FieldElement;
+use crate::memo::{MemoTable, truncate_to_hash};
 use crate::poseidon::{Domain, hash};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::cell::RefCell;
 
 /// Number of children of a tree node.
 pub const TREE_ARITY: usize = 4;
 
 /// The children of one node.
 pub type Children = [FieldElement; TREE_ARITY];
+
+thread_local! {
+    static RECENT_NODES: RefCell<MemoTable<(Domain, Children), FieldElement, 1_024>> = const { RefCell::new(MemoTable::new()) };
+}
+
+/// Returns the parent of `children`. A wallet hashes an anchor's edge for each context and each path, so it is cached.
+pub(crate) fn hash_recurring_node(domain: Domain, children: &Children) -> FieldElement {
+    let key_hash = children.iter().fold(0, |sum: u64, child| sum.rotate_left(7) ^ truncate_to_hash(child.as_bytes()));
+    RECENT_NODES.with_borrow_mut(|nodes| nodes.get_or_compute(key_hash, (domain, *children), || hash(domain, children)))
+}
 
 /// The evidence that a leaf is in a tree.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,7 +48,7 @@ impl<const DEPTH: usize> MerklePath<DEPTH> {
     pub fn compute_root(&self, domain: Domain, leaf: FieldElement) -> Option<FieldElement> {
         self.levels.iter().enumerate().try_fold(leaf, |node, (height, children)| {
             let child_index = get_ancestor_index(self.position, height) as usize % TREE_ARITY;
-            (children[child_index] == node).then(|| hash(domain, children))
+            (children[child_index] == node).then(|| hash_recurring_node(domain, children))
         })
     }
 }

@@ -1,5 +1,6 @@
 //! Ed25519 signatures over domain-separated digests.
 
+use crate::memo::{MemoTable, truncate_to_hash};
 use crate::{DecodeError, Digest, hash_value};
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{
@@ -7,7 +8,7 @@ use ed25519_dalek::{
     hazmat::{ExpandedSecretKey, raw_sign},
 };
 use rand_core::CryptoRng;
-use std::{cmp::Ordering, fmt, io};
+use std::{cell::RefCell, cmp::Ordering, fmt, io};
 use zeroize::Zeroizing;
 
 /// An Ed25519 secret key, zeroized on drop.
@@ -81,6 +82,17 @@ impl PublicKey {
     #[must_use]
     pub fn verify(&self, digest: &Digest, signature: &Signature) -> bool {
         self.0.verify_strict(&digest.0, &ed25519_dalek::Signature::from_bytes(&signature.0)).is_ok()
+    }
+
+    /// Like [`Self::verify`], for a signature that arrives many times, as that of a checkpoint does with each of its entries.
+    pub fn verify_recurring(&self, digest: &Digest, signature: &Signature) -> bool {
+        type Results = MemoTable<([u8; 32], Digest, Signature), bool, 2_048>;
+        thread_local! {
+            static RECENT_RESULTS: RefCell<Results> = const { RefCell::new(MemoTable::new()) };
+        }
+        let (key_hash, key) = (truncate_to_hash(&signature.0), (*self.as_bytes(), *digest, *signature));
+        RECENT_RESULTS
+            .with_borrow_mut(|results| results.get_or_compute(key_hash, key, || self.verify(digest, signature)))
     }
 }
 

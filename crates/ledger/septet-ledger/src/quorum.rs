@@ -40,7 +40,7 @@ impl BankSignatures {
         if !self.has_quorum() {
             return Err(QuorumError::TooFewSignatures(self.0.len()));
         }
-        match self.0.iter().find(|(bank, signature)| !get_key(**bank).verify(digest, signature)) {
+        match self.0.iter().find(|(bank, signature)| !get_key(**bank).verify_recurring(digest, signature)) {
             Some((bank, _)) => Err(QuorumError::InvalidSignature(*bank)),
             None => Ok(()),
         }

@@ -1,8 +1,8 @@
 //! The right edge of the note tree, which is all that appending needs.
 
 use super::{EMPTY_ROOTS, MAX_NOTE_COUNT, NOTE_TREE_DEPTH, TILE_HEIGHT, hash_nodes};
-use crate::merkle::{Children, get_ancestor_index, get_children};
-use crate::poseidon::{Domain, hash};
+use crate::merkle::{Children, get_ancestor_index, get_children, hash_recurring_node};
+use crate::poseidon::Domain;
 use crate::{FieldElement, NoteCommitment, NoteRoot, TREE_ARITY};
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -70,7 +70,7 @@ impl NoteFrontier {
 
     /// Returns the root, at the cost of 21 hashes.
     pub fn compute_root(&self) -> NoteRoot {
-        NoteRoot(hash(Domain::NoteNode, &self.compute_edge()[NOTE_TREE_DEPTH - 1]))
+        NoteRoot(hash_recurring_node(Domain::NoteNode, &self.compute_edge()[NOTE_TREE_DEPTH - 1]))
     }
 
     /// Returns the levels of the path of the first empty leaf.
@@ -78,7 +78,7 @@ impl NoteFrontier {
         let mut edge: [_; NOTE_TREE_DEPTH] =
             std::array::from_fn(|height| get_children(self.get_level(height), 0, EMPTY_ROOTS[height]));
         for height in 1..NOTE_TREE_DEPTH {
-            edge[height][self.get_level(height).len()] = hash(Domain::NoteNode, &edge[height - 1]);
+            edge[height][self.get_level(height).len()] = hash_recurring_node(Domain::NoteNode, &edge[height - 1]);
         }
         edge
     }
