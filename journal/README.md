@@ -130,6 +130,7 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 | [unlinkable-reads](unlinkable-reads.md) | How the names of tables linked a wallet's requests, and the remedy. |
 | [repeated-tags](repeated-tags.md) | Copied tags, first syncs, and the observer that measures leaks. |
 | [wallet-latency](wallet-latency.md) | Where the time of a wallet command goes. |
+| [whole-payments](whole-payments.md) | The shipped wallet in the benchmark, and what one payment costs. |
 | [wallet-sessions](wallet-sessions.md) | Whole wallets under load and faults. |
 | [wallet-profiles](wallet-profiles.md) | Profiles of the wallet's missed targets. |
 | [wallet-halts](wallet-halts.md) | Why syncs and restores did not end on large ledgers. |

@@ -70,6 +70,6 @@ fn counts_no_commit_gap_while_a_real_wallet_finishes_after_the_last_phase() {
     let mut records =
         payments.map(|(arrival_ms, latency_ms)| create_record(PaymentKind::Valid, arrival_ms, latency_ms));
     assert_eq!(create_report(records.to_vec()).max_commit_gap_ms, 1_190.0);
-    records[1].submissions[0].bank = None;
+    (records[1].source, records[1].submissions[0].bank) = (ProofSource::Real, None);
     assert_eq!(create_report(records.to_vec()).max_commit_gap_ms, 100.0);
 }

@@ -35,7 +35,7 @@ use septet_devnet::Devnet;
 use septet_ledger::Sequence;
 use std::{fs::File, sync::Arc, time::Duration};
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     task::{block_in_place, spawn_blocking},
     time::{Instant, sleep_until, timeout},
 };
@@ -53,6 +53,8 @@ pub struct Run {
     pub real_wallets: RealWallets,
     pub orders: OrderLog,
     load: Load,
+    /// The number of resolution events that have completed.
+    resolution_count: watch::Sender<usize>,
     recorder: Arc<WalletRecorder>,
     followers: Followers,
     /// What [`Self::execute`] has recorded besides payments and orders.
@@ -155,6 +157,9 @@ impl Run {
         let events = self.get_workload().list_events_by_time();
         let execute_event = async |index: usize| {
             sleep_until(start + Duration::from_secs_f64(events[index].at_s)).await;
+            // A replacement of keys voids the approvals that they have signed.
+            let earlier_count = events[..index].iter().filter(|event| event.action.is_resolution()).count();
+            self.resolution_count.subscribe().wait_for(|count| *count >= earlier_count).await?;
             self.execute_order_event(&events, index).await
         };
         try_join_all((0..events.len()).map(execute_event)).await.map(drop)

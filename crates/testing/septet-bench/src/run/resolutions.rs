@@ -28,6 +28,7 @@ impl Run {
         {
             sleep_until(start + Duration::from_secs_f64(event.at_s)).await;
             self.execute_resolution(&event.action).await.with_context(|| format!("the event at {} s", event.at_s))?;
+            self.resolution_count.send_modify(|count| *count += 1);
         }
         Ok(())
     }

@@ -118,6 +118,7 @@ impl Run {
             real_wallets,
             orders,
             load,
+            resolution_count: Default::default(),
             recorder,
             followers,
             results: Mutex::default(),

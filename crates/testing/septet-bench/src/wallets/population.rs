@@ -26,7 +26,7 @@ use tokio::{runtime::Handle, sync::Semaphore, task::JoinSet, time::sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 /// The payments per second of one thread. More threads would send smaller batches, which cost more CPU time.
-const RATE_PER_THREAD: f64 = 60.0;
+const RATE_PER_THREAD: f64 = 40.0;
 /// For each thread, the wallets that are opened at the same time, or that have their last sync at the same time.
 const SETUP_CONCURRENCY_PER_THREAD: usize = 256;
 /// No wallet pays sooner than this after its set-up.

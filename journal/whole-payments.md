@@ -1,0 +1,74 @@
+# Whole payments in the benchmark
+
+**Problem.** The benchmark's wallets sent prepared operations, and a second mode imitated the reads of the first circuit's wallet. Neither showed what a payment costs
+with mailboxes, random delays, sweeps and syncs, and an imitation drifts from the wallet that ships.
+
+All figures are from an AMD EPYC (Zen 5, AVX-512 IFMA) with 32 cores, shared with other builds, and from the optimized development profile. The load average was between 20
+and 800, so only CPU times and counts are meaningful. No run on an idle machine has been made yet.
+
+## Design
+
+| Question | Options | Choice |
+|---|---|---|
+| What runs the payments | A model of the wallet; or the `Wallet` itself with an in-memory store and a simulated prover | The wallet. It needed two hooks: an observer of submissions, and a start from a known note |
+| How 80,000 wallets get accounts | Register and fund each through a console, and let it search its cohort; or put them into the base state | The base state. Each wallet still proves its own opening. The price is a base state for each power of two of wallets |
+| Who pays | The Zipf ranking of the other workloads; or the person who has been idle longest | The latter. A wallet's operations are serial and up to 4.5 s apart, so the first ranks would only measure their own queues |
+| Absences of 7 and 90 days | Compress time, so that no such wallet syncs within a run; or size each group by its share of the syncs | The latter. All wallets then sync equally often, and an absent one finds the real number of payments. The age of its paths is not modelled |
+| Threads | One shared runtime; or one runtime, connection and `SharedNetwork` for each thread | One for each thread, so that no request wakes another thread |
+| What the checker trusts | The wallets' histories; or three separate records | The instructions that the generator gave, the witness of each proof, and the payees' feeds. Reveals check a sample of the witnesses against the escrow |
+
+A draft of a simulated operation does not depend on the circuit. A workload that starts under rule version 3 therefore begins with the first circuit, and continues with
+account operations once its upgrade has added them.
+
+## The generator's CPU time
+
+The first profile of the wallets' threads, at 60 payments/s:
+
+| Work | Share | Remedy |
+|---|--:|---|
+| Poseidon, mostly the edge of the same anchor for every context and path | 37% | Each thread caches the last 1,024 tree nodes |
+| Ed25519, for the same checkpoint in every context, certificate and receipt | 12% | Each thread caches the last 2,048 results for a quorum's signatures |
+| The 64 state nullifiers of every sync, with their private lookups at the banks | 5%, and 9.5 `bank/reads` for each payment | The wallet now searches only after a sign of another copy, which left 2.7 |
+| X25519, for Oblivious HTTP and the mailboxes | About 20% | None. It is now the largest part, and falls only with the number of requests |
+
+With the three remedies together, those threads went from about 25 ms for each payment to about 11 ms at 150/s. Both figures are estimates from the generator's total and
+the profile's shares, and in both runs the threads did not get enough processor time. The gain of each remedy alone was not measured.
+
+`whole-payments.toml` at 24 payments/s, with its faults and orders, had no violation. Each payment caused 1.06 operations and these requests:
+
+| Requests | For each payment | Sent and received, kB |
+|---|--:|--:|
+| `host/context` | 5.6 | 27 |
+| `host/messages` | 4.7 | 39 |
+| `bank/payments` | 3.2 | 11 |
+| `host/tile` | 3.1 | 19 |
+| `bank/reads` | 2.7 | 25 |
+| `host/mailbox` | 2.4 | 10 |
+| All, with the rarer ones | 22.2 | 140 |
+
+**3,000 payments/s on one machine has not been shown.** It leaves 10.7 ms of CPU time for each payment. At 150/s on the saturated machine, the wallets alone used that much, the hosts
+5.0 ms and the relays 3.4 ms, including their fixed costs. Larger batches and idle sibling threads will lower all three, but the number of requests is what must fall. The first
+candidates are the contexts, of which a payer asks two hosts before its proof and again after its commit, and the search for deposits at the banks in every sync.
+
+## Relays
+
+An earlier run through relays had a p50 of 3 s at 500 payments/s, and collapsed at 2,000/s. With the same program and a fifth of the machine idle, 2,000/s had a p50 of 144 ms
+and a p99 of 181 ms at 30 ms on every link, without a violation. No window or stream limit was reached: a relay has four connections to each worker, each with a window of
+1 MB for requests of 2 kB. The collapse was therefore a lack of processors. A fixed hedge delay of 700 ms then sent every slow request a second time. The client now adapts that delay, and has a budget for its hedges.
+
+The relay did waste CPU time. A quarter of its samples were in the kernel's task switches and wake-ups, because each request passes between several tasks that idle threads steal.
+
+| Threads of a relay | CPU time for a payment of three requests, at 2,000/s |
+|--:|--:|
+| 32 | 653 us |
+| 3 | 407 us |
+| 1 | 329 us |
+
+A relay now has a `thread_count`, and the benchmark gives each an eighth of the cores. One runtime for each core with its own connections to the gateways would avoid all those
+wake-ups, but a gateway could then tell which of those threads a client is connected to.
+
+## Large freezes
+
+The generator rebuilt the whole freeze tree for every root, and started again whenever the list changed during the download. After a freeze of 810,000 accounts its wallets had stale
+roots for two minutes. It now applies the changes, or downloads only the shards that differ, hashes only their differences, and keeps its progress when the root moves on.
+With a load average of 250, nine orders for 810,000 accounts then stopped payments for 17 s, which still broke the checker's deadline. A mailbox host still rebuilds the whole tree after an order of more than 8,192 accounts.
