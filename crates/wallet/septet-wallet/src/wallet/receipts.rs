@@ -81,6 +81,8 @@ impl Wallet {
         }
         let reference = receipt.certificate.entry.to_reference();
         let was_already_received = self.check_earlier_reception(reference).await?;
+        // That sync may have shown a restart which has lost the payment.
+        receipt.verify_output(&self.get_committees()).map_err(WalletError::from_invalid_input)?;
         let committed = CommittedOperation { operation: receipt.operation, certificate: receipt.certificate };
         let locate_output = || async {
             let delivery = self.engine.network.locate_output(&committed).await?;
