@@ -81,6 +81,22 @@ The model that ported these tests lists its changes here. No other model has che
 
 The tests of row ids are those of `old_copies.rs`, and all remain. `pays_withdraws_and_proves_a_payment` changes each byte of an account operation's receipt file.
 
+## Scenarios and tools on account states
+
+A model that had not written the new wallet ported `tests/cases`, the history check and the observer. No case was deleted.
+
+| Test | Change | Reason |
+|---|---|---|
+| `wallet_keeps_state_of_lost_blocks` | The payer's repeated batch must pay its lost row again, once, where it had to fail with `lost_blocks` | A command now removes lost entries by itself. The exact balances and lost entries of all four wallets are still checked |
+| `console_keeps_state_of_lost_blocks` | Another wallet makes the new withdrawal | The first one replaces its 24 lost states, which uses up the sequence numbers that the case needs |
+| `reads_hold_unbudgeted_tables` | Waits for five notes, and deposits to an account id | The opening adds two leaves, and a console that knows the address delivers a receipt |
+| `export_overwrites_wallet`, `wallet_old_copy_repeat_after_a_month_pays_nothing` | Also cover `records.sqlite` | `wallet.bin` now has only the seed, so putting it back tested nothing |
+| `three_decimal_amount_is_refused` | Removes the planned ceremonies from its genesis | A test network has none |
+| The cases of lost blocks, `tag_wait_misses_payment_in_archive_outage` | Start relays and hosts | Without them the wallet used only its fallback to the banks |
+| `missing_history_row` of the history check | `undelivered_payment` judges received payments, and now also those to a bare address. The final sync scans | A payee learns of a payment from its hosts, and no longer by the ledger's time |
+| The history check's `--rule-version` | Removed | The wallet cannot pay under version 3. The benchmark's `reconfiguration` workload activates version 4 under load |
+| The observer's rules for patterns of windows, and its questions on merges, `receive` and the shop | Removed | A sync reads no window and nothing merges. The shop polls its hosts directly, which the observer does not record |
+
 ## Scripts that were wrong
 
 - **[The identity secret](bugs/fixed/identity-secret-survives-result-key.md).** The script gives the thief the new result key, with which an

@@ -12,13 +12,15 @@ get_order_field() { run_as_officer "$1" maker order show "$order_id" --json 2>/d
 is_order_committed() { [[ $(get_order_field "$1" status) == committed ]]; }
 make_deposit() { run_as_officer 1 maker customer deposit --account "$(get_address "$1")" --amount "$2" --reference "$3" --json; }
 has_balance() { [[ $(sync_balance "$1") == "$2" ]]; }
-withdraw_amount() { run_wallet spender withdraw --amount 1 --beneficiary 'DE89 3704 0044 0532 0130 00' --id "$1" --json; }
+withdraw_amount() { run_wallet "$1" withdraw --amount 1 --beneficiary 'DE89 3704 0044 0532 0130 00' --id "$2" --json; }
 pay_out() { run_as_officer 1 maker customer pay-out "$(jq -r .withdrawal_claim <<<"$1")" 2>&1; }
 get_sequence() { jq -r '.reference | capture("P(?<sequence>[0-9]+)-").sequence' <<<"$1"; }
 
 start_consortium
+start_services
 create_wallet suspect 100
 create_wallet spender 100
+create_wallet latecomer 100
 stop_surviving_banks
 create_wallet saver
 make_deposit saver 50 WIRE-2 >/dev/null || abort_setup 'the deposit failed'
@@ -28,7 +30,7 @@ for bank in {1..5}; do wait_until 30 is_order_committed "$bank" || abort_setup '
 # These cover more sequence numbers than the anchors and the repeated operations take after the restart.
 lost_sequences=() withdrawals=()
 for index in {1..24}; do
-    withdrawal=$(withdraw_amount "lost-$index") && withdrawals+=("$withdrawal") || abort_setup 'a withdrawal failed'
+    withdrawal=$(withdraw_amount spender "lost-$index") && withdrawals+=("$withdrawal") || abort_setup 'a withdrawal failed'
     lost_sequences+=("$(get_sequence "$withdrawal")")
 done
 for withdrawal in "${withdrawals[@]}"; do pay_out "$withdrawal" >/dev/null || abort_setup 'a payout failed'; done
@@ -51,11 +53,12 @@ for withdrawal in "${withdrawals[@]}"; do
         jq -e --arg reference "$reference" '.items[] | select(.reference == $reference) | .is_lost' >/dev/null ||
         record_failure "the payouts do not show $reference as lost"
 done
-has_balance spender 100.00 || record_failure "the spender has $(sync_balance spender), expected 100.00"
+# The spender's sync comes last, because the operations that replace its lost states take as many sequence numbers.
 for index in {1..24}; do
-    withdrawal=$(withdraw_amount "new-$index") || abort_setup 'a new withdrawal failed'
+    withdrawal=$(withdraw_amount latecomer "new-$index") || abort_setup 'a new withdrawal failed'
     [[ " ${lost_sequences[*]} " != *" $(get_sequence "$withdrawal") "* ]] || break
     ((index < 24)) || abort_setup 'no new withdrawal has the sequence number of a lost one'
 done
 output=$(pay_out "$withdrawal") || record_failure "the new withdrawal is not payable: $output"
+has_balance spender 100.00 || record_failure "the spender has $(sync_balance spender), expected 100.00"
 report_result 'the consoles agree with the restarted ledger'

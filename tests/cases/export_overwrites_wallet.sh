@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# An export whose path names the wallet's own file must not destroy the wallet (WAL: nothing is lost on bad input).
+# An export whose path names one of the wallet's own files must not destroy the wallet (WAL: nothing is lost on bad input).
 # CONTROL=1 exports to another file.
 source "$(dirname "$0")/lib.sh"
 start_devnet
@@ -7,13 +7,16 @@ create_wallet payer 100
 create_wallet payee
 reference=$(run_wallet payer pay "$(create_request payee --amount 1)" --json | grep -oE 'P[0-9]+-[0-9A-F]{8}' | head -n 1)
 [[ -n $reference ]] || abort_setup 'the payment failed'
-output_path=copy/wallet.bin
-if [[ -n ${CONTROL-} ]]; then output_path=copy/export; fi
+file_names=(wallet.bin records.sqlite)
+if [[ -n ${CONTROL-} ]]; then file_names=(export); fi
 for arguments in 'history --csv' "receipt $reference --output" 'request --qr-file'; do
-    rm -rf copy && cp -a payer copy
-    # shellcheck disable=SC2086
-    run_wallet copy $arguments "$output_path" >/dev/null
-    [[ $(sync_balance copy) == 99.00 ]] || record_failure "wallet ${arguments%% *} destroyed wallet.bin"
+    for file_name in "${file_names[@]}"; do
+        rm -rf copy && cp -a payer copy
+        # shellcheck disable=SC2086
+        run_wallet copy $arguments "copy/$file_name" >/dev/null
+        [[ $(run_wallet copy balance --json | jq -r .available) == 99.00 && $(sync_balance copy) == 99.00 ]] ||
+            record_failure "wallet ${arguments%% *} destroyed $file_name"
+    done
 done
 cp payer/wallet.bin renamed-wallet
 run_wallet payer history --csv renamed-wallet && record_failure 'an export replaced a renamed wallet file'

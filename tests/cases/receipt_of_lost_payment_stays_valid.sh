@@ -24,6 +24,7 @@ verify_payment() {
 }
 
 start_consortium
+start_services
 create_wallet payer 100
 create_wallet payee
 pay_payee kept

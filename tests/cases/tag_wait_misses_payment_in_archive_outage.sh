@@ -28,6 +28,7 @@ END
 septet-bench prepare workload.toml --directory devnet --work-directory bench \
     --bank=127.0.0.1{,,,,,,} >/dev/null 2>&1 || abort_setup 'septet-bench prepare'
 for bank in 1 2 3 4 5 6 7; do configure_archive "$bank" 2 16384; done
+start_services
 start_all_roles
 septet-bench run workload.toml --network devnet --work-directory bench >bench.log 2>&1 || abort_setup "$(tail -n 3 bench.log)"
 height=$(get_metric 1 septet_certified_height)

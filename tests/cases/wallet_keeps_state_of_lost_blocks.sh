@@ -17,6 +17,7 @@ pay_payee() { run_wallet payer pay "$(get_address payee)" --amount 5 --id "$1" -
 pay_batch() { run_wallet payer pay --batch batch.csv --id payroll --json; }
 
 start_consortium
+start_services
 create_wallet payer 1000
 create_wallet payee 100
 create_wallet bystander
@@ -49,17 +50,13 @@ run_wallet spender sync >/dev/null && run_wallet spender pay "$(get_address paye
     record_failure 'the spender cannot pay'
 check_sync spender 9.00 '[]' '[]'
 
-# The payer has not read the ledger since. Its first command only repeats a batch that it has as paid.
-code=$(pay_batch 2>&1 | jq -r .error.code)
-[[ $code == lost_blocks ]] || record_failure "the repeated batch gives the code $code, expected lost_blocks"
-code=$(pay_payee third 2>&1 | jq -r .error.code)
-[[ $code == lost_blocks ]] || record_failure "a payment from lost notes gives the code $code, expected lost_blocks"
-for command in balance history; do
-    code=$(run_wallet payer "$command" --json 2>&1 | jq -r .error.code)
-    [[ $code == lost_blocks ]] || record_failure "$command gives the code $code, expected lost_blocks"
-done
-check_sync payer 999.00 '["-5.00","-5.00"]' '["1.00","1.00","1.00","1.00"]'
+# The payer has not read the ledger since. Its first command repeats a batch that it has as paid, and must pay it again.
+output=$(pay_batch 2>&1)
+[[ $(jq .paid_count <<<"$output") == 1 ]] || record_failure "the repeated batch gives ${output:0:300}, expected one new payment"
+pay_payee third >/dev/null || record_failure 'a payment after the lost states failed'
+check_sync payer 989.00 '["-5.00","-5.00"]' '["1.00","1.00","1.00","1.00"]'
 for id in kept first first; do pay_payee "$id" >/dev/null || record_failure "the payment $id failed"; done
-check_sync payer 994.00 '[]' '[]'
-check_sync payee 104.00 '[]' '["2.00","5.00"]'
+pay_batch >/dev/null || record_failure 'the second repetition of the batch failed'
+check_sync payer 984.00 '[]' '[]'
+check_sync payee 114.00 '[]' '["2.00","5.00","5.00","5.00"]'
 report_result 'every wallet has the balance and the history of the restarted ledger'

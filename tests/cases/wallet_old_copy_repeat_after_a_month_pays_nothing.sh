@@ -18,7 +18,7 @@ pay_rent >/dev/null || abort_setup 'the first payment'
 python3 -c "import struct; open('offset', 'r+b').write(struct.pack('q', 31 * 86_400_000))"
 is_current() { run_wallet payee sync --json | jq -e .balance.is_current; }
 wait_until 60 is_current || abort_setup 'the ledger time does not advance'
-cp backup/wallet.bin payer/
+rm -r payer && cp -a backup payer
 pay_rent >result.json || abort_setup 'the second payment'
 jq -e '.was_already_paid | not' result.json >/dev/null ||
     record_failure "pay exited 0 with the payment of $(jq -r .time result.json), and paid nothing"

@@ -9,6 +9,7 @@ source "$support_directory/operator_lib.sh"
 sync_committee_change() { run_wallet customer sync && jq -e '.committee_changes | length > 0' customer/network.json; }
 
 start_consortium
+start_services
 create_wallet customer 100
 stop_surviving_banks
 # Banks 1 to 5 later restore these copies, which have no data directory and predate the replacement.
