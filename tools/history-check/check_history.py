@@ -9,6 +9,7 @@ import lzma
 import sys
 from collections import Counter, defaultdict
 
+import delivery_rules
 import ledger_format
 import ledger_rules
 import operation_rules
@@ -27,6 +28,7 @@ CHECKS = [
     ledger_rules.check_submissions,
     shop_rules.check_shop,
     payment_rules.check_histories,
+    delivery_rules.check_deliveries,
     shop_rules.check_refunds,
     shop_rules.check_failed_transfers,
     payment_rules.check_payouts,
@@ -75,6 +77,7 @@ def main() -> int:
         f"{len(changes)} committee changes, {len(events['order_wait'])} orders"
     )
     print("faults:", dict(Counter(fault["name"] for fault in events["fault"])))
+    print("service faults:", dict(Counter(f"{fault['name']} {fault['service']}" for fault in events["service_fault"])))
     for rule, count in sorted(history.counts.items()) if arguments.print_counts else ():
         print(f"{count:8} {rule}")
     for rule, messages in violations.items():

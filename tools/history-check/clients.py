@@ -16,6 +16,7 @@ from cluster import Cluster
 from ledger_format import BANKS, Json
 from officers import Officers
 from recorder import RETRY_TIMEOUT_S, Connection, Task
+from recording_proxy import GatewayKeys
 from shop import Shop
 from wallet import Wallet
 
@@ -24,6 +25,7 @@ class Clients:
     def __init__(self, cluster: Cluster, arguments: Namespace) -> None:
         self.cluster, self.recorder, self.arguments = cluster, cluster.recorder, arguments
         self.end_time, self.is_polling = 0.0, True
+        self.gateway_keys = GatewayKeys(cluster.network_directory)
         self.lock, self.memo_numbers = threading.Lock(), itertools.count(100_000)
         self.open_requests: list[Json] = []
         self.references: list[str] = []
@@ -102,10 +104,10 @@ class Clients:
                     reference=reference,
                     is_present=body[1:2] == b"\1",
                 )
-                if status == 200 and len(body) > ledger_format.BODY_SIZE:
+                if status == 200 and (operation := ledger_format.extract_body(body[2:])):
                     start, (status, body) = (
                         time.time(),
-                        connection.send_request(f"/v1/nullifiers/{ledger_format.list_nullifiers(body[3:])[0].hex()}"),
+                        connection.send_request(f"/v1/nullifiers/{ledger_format.list_nullifiers(operation)[0].hex()}"),
                     )
                     self.recorder.write_event(
                         "lookup",

@@ -1,4 +1,4 @@
-"""Seven banks as separate processes, with a supervisor that restarts a failed process after 1 s, as systemd does.
+"""Seven banks, two relays and two hosts as separate processes, with a supervisor that restarts a failed one after 1 s.
 
 Bank N listens on 127.0.N.1 and has its own ext4 image. Each process has its own group id, which nftables rules match.
 """
@@ -19,10 +19,10 @@ from collections.abc import Container, Sequence
 from pathlib import Path
 
 from disk import Disk
-from ledger_format import BANKS, Json
+from ledger_format import BANKS, HOSTS, RELAYS, Json
 from recorder import ENVIRONMENT, Connection, Recorder
 
-LATEST_RULE_VERSION = 4
+NO_BANK = 0
 WORKLOAD = """seed = {seed}
 wallet_count = {base_wallet_count}
 preloaded_nullifier_count = 10000
@@ -30,7 +30,6 @@ preloaded_payment_count = {preloaded_payment_count}
 round_trip_ms = 0
 retry_timeout_ms = 1000
 deadline_ms = 20000
-{events}
 [traffic]
 payer_zipf_exponent = 0.7
 payee_zipf_exponent = 1.1
@@ -45,7 +44,6 @@ duration_s = {duration_s}
 rate_per_s = {rate}
 arrival = "poisson"
 """
-RULE_EVENT = 'event = [{{ at_s = 1, action = "activate_rules", rule_version = {}, approving_banks = [1, 2, 3, 4, 5] }}]'
 
 
 class BankProcess:
@@ -61,13 +59,15 @@ class BankProcess:
         self.environment: dict[str, str] = {}
         self.lock = threading.RLock()
 
+    def build_command(self) -> list[str]:
+        program = ["septet-bench", "faulty-bank", self.behavior] if self.behavior else ["septet", "bank", "run"]
+        options = ["--directory", str(self.cluster.get_directory(self.bank)), "--role", self.role]
+        return program + options + (["--worker-index", str(self.worker_index)] if self.worker_index else [])
+
     def start_process(self) -> None:
         with self.lock:
             if self.process:
                 return
-            program = ["septet-bench", "faulty-bank", self.behavior] if self.behavior else ["septet", "bank", "run"]
-            options = ["--directory", str(self.cluster.get_directory(self.bank)), "--role", self.role]
-            options += ["--worker-index", str(self.worker_index)] if self.worker_index else []
             with self.log_path.open("a") as log:
                 print(f"=== start {time.time():.3f} {self.behavior or ''}", file=log, flush=True)
                 self.cluster.recorder.write_event("process_start", bank=self.bank, role=self.role, name=self.name)
@@ -75,7 +75,7 @@ class BankProcess:
                 environment["LD_PRELOAD"] = f"{self.cluster.library_path} {self.environment.get('LD_PRELOAD', '')}"
                 environment["DISK_FAULTS_PATH"] = str(self.cluster.get_disk_faults_path(self.bank))
                 self.process = subprocess.Popen(
-                    program + options,
+                    self.build_command(),
                     env=environment,
                     group=self.group_id,
                     stdin=subprocess.DEVNULL,
@@ -140,6 +140,18 @@ class BankProcess:
         return status, body.decode()
 
 
+class ServiceProcess(BankProcess):
+    """A relay or a mailbox host. It has the clients' group id, and the number of no bank."""
+
+    def __init__(self, cluster: Cluster, name: str) -> None:
+        role, self.directory = "relay" if name in RELAYS else "mailbox", cluster.network_directory / name
+        super().__init__(cluster, NO_BANK, role, 0, tomllib.loads((self.directory / f"{role}.toml").read_text()), 0)
+        self.name, self.log_path = name, self.log_path.with_stem(name)
+
+    def build_command(self) -> list[str]:
+        return ["septet", self.role, "run", "--directory", str(self.directory)]
+
+
 class Cluster:
     def __init__(self, arguments: Namespace, recorder: Recorder) -> None:
         self.arguments, self.recorder = arguments, recorder
@@ -150,8 +162,9 @@ class Cluster:
         self.library_path, self.is_stopped = self.work_directory / "disk_faults.so", False
         self.network: Json = {}
         self.processes: list[BankProcess] = []
+        self.services: dict[str, ServiceProcess] = {}
         self.disks: dict[int, Disk] = {}
-        self.full_disk_end_times = dict.fromkeys(BANKS, 0.0)
+        self.full_disk_end_times = dict.fromkeys([NO_BANK, *BANKS], 0.0)
         self.replaced_banks: set[int] = set()
         self.corrupted_banks: set[int] = set()
 
@@ -180,10 +193,7 @@ class Cluster:
         subprocess.run(["mount", "-t", "tmpfs", "-o", "size=14g", "tmpfs", work_directory], check=True)
         source_path = Path(__file__).with_name("disk_faults.c")
         subprocess.run(["gcc", "-O2", "-shared", "-fPIC", "-o", self.library_path, source_path], check=True)
-        event = RULE_EVENT.format(arguments.rule_version + 1) * (arguments.rule_version < LATEST_RULE_VERSION)
-        values = vars(arguments) | {"rate": max(1, arguments.rate)}
-        (work_directory / "load.toml").write_text(WORKLOAD.format(**values, events=""))
-        (work_directory / "genesis.toml").write_text(WORKLOAD.format(**values, events=event))
+        (work_directory / "load.toml").write_text(WORKLOAD.format(**vars(arguments) | {"rate": max(1, arguments.rate)}))
         hosts = [
             word
             for bank in BANKS
@@ -193,7 +203,7 @@ class Cluster:
             )
         ]
         subprocess.run(
-            ["septet-bench", "prepare", "genesis.toml", "--directory", "net", "--work-directory", "cache", *hosts],
+            ["septet-bench", "prepare", "load.toml", "--directory", "net", "--work-directory", "cache", *hosts],
             cwd=work_directory,
             check=True,
             capture_output=True,
@@ -222,6 +232,9 @@ class Cluster:
             self.processes += [
                 BankProcess(self, bank, *table, 41000 + 10 * bank + index) for index, table in enumerate(tables)
             ]
+        self.set_disk_faults(NO_BANK)
+        self.services = {name: ServiceProcess(self, name) for name in RELAYS + HOSTS}
+        self.processes += self.services.values()
 
     def start_banks(self) -> None:
         for process in self.processes:
@@ -244,6 +257,9 @@ class Cluster:
                 self.recorder.write_event("readiness", start=start, banks=list(banks), causes=causes)
                 return not causes
             time.sleep(0.4)
+
+    def wait_for_services(self) -> bool:
+        return self.wait_until_ready([NO_BANK])
 
     def wait_for_new_entry(self, banks: Sequence[int], timeout_s: float = 75, worker_index: int = 0) -> bool:
         """Returns whether each of the banks served, within timeout_s, an entry that none of them had at first."""

@@ -8,6 +8,7 @@ import time
 
 import ledger_format
 from clients import Clients
+from delivery_rules import DELIVERY_TIMEOUT_S
 from ledger_format import BANKS, Json
 from recorder import names_former_operator
 from wallet import Wallet
@@ -25,14 +26,13 @@ def read_bank(clients: Clients, bank: int, entry_count: int, order_deadline: flo
             time.sleep(0.5)
         status, data = response
         fields: Json = {"bank": bank, "sequence": sequence, "status": status}
-        if status == 200 and data[1:3] == b"\1\0":
-            body = data[3 : 3 + ledger_format.BODY_SIZE]
+        if status == 200 and (body := ledger_format.extract_body(data[2:])):
             fields |= {
                 "body_hash": ledger_format.hash_body(body).hex(),
                 "nullifiers": [item[:16].hex() for item in ledger_format.list_nullifiers(body)],
             }
             if sequence in acknowledged:
-                fields |= {"certificate": "01" + data[3 + ledger_format.BODY_SIZE :].hex(), "body": body.hex()}
+                fields |= {"certificate": "01" + data[2 + len(body) :].hex(), "body": body.hex()}
         clients.recorder.write_event("final_read", **fields)
         if status != 200:
             break
@@ -95,13 +95,14 @@ def read_bank(clients: Clients, bank: int, entry_count: int, order_deadline: flo
 
 def read_final_state(clients: Clients) -> None:
     def read_wallet(wallet: Wallet) -> None:
-        wallet.import_receipts()
-        wallet.sync_wallet(*["--full"] * (wallet.name in ("double", "held")), is_final=True)
+        wallet.sync_wallet(*["--full"] * (wallet.name in ("double", "held")))
         wallet.paid_commands = []
         wallet.restore_from_seed()
-        wallet.sync_wallet(is_final=True)
+        # Only the scan finds a payment that both hosts have missed or lost.
+        wallet.sync_wallet("--scan", is_final=True)
 
     clients.cluster.wait_until_ready()
+    clients.cluster.wait_for_services()
     for intent in clients.replayed_intents:
         clients.submit_payment(intent, random.choice(BANKS))
     clients.recorder.run_tasks([(wallet.repeat_deferred_payments,) for wallet in clients.payers])
@@ -110,7 +111,7 @@ def read_final_state(clients: Clients) -> None:
     clients.recorder.run_tasks(
         [(clients.officers.pay_out_claim, bank, claim, reference) for bank, claim, reference in claims]
     )
-    time.sleep(2)
+    time.sleep(DELIVERY_TIMEOUT_S)
     clients.recorder.run_tasks([(read_wallet, wallet) for wallet in clients.wallets.values()])
     entry_count = clients.read_entry_count()
     clients.recorder.write_event(

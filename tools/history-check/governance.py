@@ -13,7 +13,6 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-from cluster import LATEST_RULE_VERSION
 from faults import FaultInjector
 from ledger_format import BANKS, Json
 from recorder import RETRY_TIMEOUT_S, get_error_code
@@ -24,7 +23,7 @@ class Governance:
         self.injector, self.cluster, self.recorder = injector, injector.cluster, injector.recorder
         self.arguments, self.random = injector.arguments, injector.random
         self.restart_epoch, self.resolution_lock = 0, threading.Lock()
-        self.submission_started, self.rules_activated = threading.Event(), threading.Event()
+        self.submission_started = threading.Event()
 
     @contextmanager
     def lose_disks(self, banks: Sequence[int]) -> Iterator[None]:
@@ -57,7 +56,6 @@ class Governance:
             committee: Json = self.recorder.run_command("committee", "committee", "show", "--directory", path)
             return committee.get("epoch")
 
-        self.rules_activated.wait()
         with self.resolution_lock, self.injector.record_fault("successor", [bank]):
             with self.injector.stop_processes(processes):
                 self.recorder.write_event("succession", bank=bank)
@@ -101,6 +99,8 @@ class Governance:
                 time.sleep(0.5)
             self.pass_resolution(approving_banks, bank, "successor")
             self.cluster.wait_until_ready([bank])
+            entry_options = "--network", self.cluster.network_path, "--entry", directory / "directory-entry.json"
+            self.pass_resolution([bank, *approving_banks], bank, "directory", *entry_options)
             self.injector.provision_officers(self.cluster.list_processes([bank], ["console"])[0])
 
     def pass_resolution(self, banks: Sequence[int], proposer: int, *words: object) -> None:
@@ -131,19 +131,16 @@ class Governance:
             for bank in approving_banks:
                 run_step("resolution_approval", bank, "approve", path, *options)
             self.submission_started.set()
-            result = self.recorder.run_command("resolution", *submission, proposer=proposer, proposal=list(words))
+            result = self.recorder.run_command(
+                "resolution", *submission, proposer=proposer, proposal=list(map(str, words))
+            )
             if not get_error_code(result):
                 return
             time.sleep(1)
         raise TimeoutError(f"resolution {words} is not committed after {RETRY_TIMEOUT_S} s")
 
     def reconfigure_banks(self, end_time: float) -> None:
-        """Changes rules, keys and shares, concurrently with the faults."""
-        for rule_version in range(self.arguments.rule_version + 1, LATEST_RULE_VERSION + 1):
-            with self.resolution_lock:
-                time.sleep(self.arguments.reconfiguration_interval_s / 2)
-                self.pass_resolution(BANKS, random.choice(BANKS), "rules", "--rule-version", rule_version)
-        self.rules_activated.set()
+        """Changes keys and shares, concurrently with the faults."""
         while (interval_s := self.arguments.reconfiguration_interval_s) and time.time() + 1.5 * interval_s < end_time:
             time.sleep(interval_s * random.uniform(0.5, 1.5))
             self.change_keys([bank for bank in BANKS if bank not in self.injector.excluded_banks[-2:]])
@@ -157,7 +154,7 @@ class Governance:
         )
         names = [name for name in names if f"{name}_key" not in self.arguments.skip_faults]
         keys = ",".join(random.sample(names, random.randint(1, len(names))))
-        if self.rules_activated.is_set() and self.resolution_lock.acquire(blocking=False):
+        if self.resolution_lock.acquire(blocking=False):
             try:
                 words = random.choice(
                     [("member", "--keys", keys)] * 4 + [("reshare",), ("approval-key",), ("decryption-key",)]

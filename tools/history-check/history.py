@@ -10,7 +10,7 @@ from datetime import datetime
 from decimal import Decimal
 
 import ledger_format
-from ledger_format import Json, parse_sequence
+from ledger_format import BANKS, Json, parse_sequence
 from recorder import get_error_code
 
 
@@ -76,6 +76,10 @@ class History:
     def list_faults(self, start: float, end: float) -> list[Json]:
         return [fault for fault in self.events["fault"] if fault["start"] <= end and start <= fault["end"]]
 
+    def list_service_faults(self, start: float, end: float) -> list[Json]:
+        faults = [fault for fault in self.events["service_fault"] if fault["start"] <= end and start <= fault["end"]]
+        return sorted(faults, key=lambda fault: fault["start"])
+
     def is_byzantine(self, event: Json) -> bool:
         return any(
             fault["name"] == "byzantine" and event["bank"] in fault["banks"]
@@ -99,7 +103,11 @@ class History:
 
     def measure_quorum_time(self, start: float, end: float) -> float:
         """Returns the longest time within start..end in which at most two banks were faulty or recovering."""
-        ready_times = sorted(event["end"] for event in self.events["readiness"] if not event["causes"])
+        ready_times = sorted(
+            event["end"]
+            for event in self.events["readiness"]
+            if not event["causes"] and set(event["banks"]) <= set(BANKS)
+        )
         intervals = [
             (
                 fault["start"],

@@ -1,4 +1,4 @@
-"""Decodes and verifies Septet's wire formats. Written from docs/protocol/README.md and payments.md."""
+"""Decodes and verifies Septet's wire formats. Written from docs/protocol/README.md and accounts.md."""
 
 from __future__ import annotations
 
@@ -15,8 +15,12 @@ Change = tuple[int, bytes | None, "Certificate"]
 
 QUORUM = 5
 BANKS = range(1, 8)
-BODY_SIZE = 818
-PAYMENT_SIZE = 1011
+RELAYS = ("relay-1", "relay-2")
+HOSTS = ("host-1", "host-2")
+ACCOUNT_VARIANT, SWEEP_VARIANT = 4, 5
+# The offset of an account operation's kind, and its size by that kind: private, opening or burn.
+KIND_OFFSET, ACCOUNT_BODY_SIZES = 811, (885, 908, 852)
+SWEEP_BODY_SIZE = 1003
 CHECKPOINT_SIZE = 272
 
 SODIUM = ctypes.CDLL(ctypes.util.find_library("sodium"))
@@ -149,12 +153,21 @@ def decode_certificate_file(text: str) -> Certificate:
     return decode_certificate(decode_chain(data[1:])[1] if data[0] == 2 else data[1:])
 
 
+def extract_body(data: bytes) -> bytes | None:
+    """Returns the variant and the body at the start of `data`, or None if that operation has no proof."""
+    if data[:1] == bytes([ACCOUNT_VARIANT]):
+        return data[: 1 + ACCOUNT_BODY_SIZES[data[1 + KIND_OFFSET]]]
+    return data[: 1 + SWEEP_BODY_SIZE] if data[:1] == bytes([SWEEP_VARIANT]) else None
+
+
 def hash_body(body: bytes) -> bytes:
-    return hash_domain("septet/operation/v1", b"\0" + body)
+    return hash_domain("septet/operation/v1", body)
 
 
 def list_nullifiers(body: bytes) -> list[bytes]:
-    return [body[105:137], body[137:169]]
+    """Returns the nullifier of the state, and then those of the notes and the id."""
+    offsets = [75, 267, 459] if body[0] == ACCOUNT_VARIANT else [75, *range(267, 267 + 16 * 32, 32)]
+    return [body[1 + offset : 33 + offset] for offset in offsets]
 
 
 class QuorumVerifier:

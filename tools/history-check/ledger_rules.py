@@ -127,9 +127,9 @@ def check_polls(history: History) -> None:
 
 def check_submissions(history: History) -> None:
     bodies = {
-        memo: bytes.fromhex(intent["payment"])[1:819]
+        memo: body
         for memo, intent in history.intents.items()
-        if intent["kind"] == "captured"
+        if intent["kind"] == "captured" and (body := ledger_format.extract_body(bytes.fromhex(intent["payment"])))
     }
     load_end_time = (history.events["load_end"] or history.events["poll"])[-1]["end"]
     hashes = {memo: ledger_format.hash_body(body).hex() for memo, body in bodies.items()}

@@ -111,7 +111,8 @@ def check_histories(history: History) -> None:
                 event["is_final"]
                 or (
                     history.commit_times_ms.get(key[0], synced_time_ms) < synced_time_ms
-                    and (intent["kind"] != "address" or key[1] < 0)
+                    # delivery_rules.py has the deadline of a received payment.
+                    and (intent["kind"] == "deposit" or key[1] < 0)
                 )
             )
         ]
@@ -135,7 +136,7 @@ def check_histories(history: History) -> None:
         if event["is_final"]:
             final_balances[name] = actual
             history.require(
-                not (balance["pending_count"] or balance["is_frozen"] or balance["unrecorded"]),
+                not (balance["pending_count"] or balance["is_frozen"] or balance["unscanned_count"]),
                 "unsettled_wallet",
                 f"{name}: {balance}",
             )

@@ -18,7 +18,9 @@ from episodes import EPISODES, EpisodeRunner
 from faults import FaultInjector
 from final_state import read_final_state
 from governance import Governance
+from ledger_format import HOSTS, RELAYS
 from recorder import ENVIRONMENT, Recorder
+from service_faults import inject_service_faults
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -48,11 +50,7 @@ def parse_arguments() -> argparse.Namespace:
         "--freeze-interval-s", type=float, default=15, help="mean time between the freezes of each of two officers"
     )
     parser.add_argument(
-        "--rule-version",
-        type=int,
-        default=4,
-        choices=[3, 4],
-        help="of the genesis; later versions are activated under load",
+        "--service-fault-interval-s", type=float, default=15, help="mean time between faults of relays or hosts, or 0"
     )
     parser.add_argument(
         "--segment-size", type=int, default=262_144, help="of archive objects, in bytes, with --retention-s"
@@ -98,7 +96,7 @@ def main() -> int:
     cluster.prepare_banks()
     ENVIRONMENT["TMPDIR"] = str(cluster.work_directory)
     cluster.start_banks()
-    if not cluster.wait_until_ready():
+    if not (cluster.wait_until_ready() and cluster.wait_for_services()):
         return 2
     clients = Clients(cluster, arguments)
     for bank, urls in enumerate(cluster.network["wallet_urls"], 1):
@@ -149,7 +147,12 @@ def main() -> int:
     governance = Governance(FaultInjector(cluster, arguments))
     runner = EpisodeRunner(governance, clients.probe_banks, clients.end_time)
     recorder.run_tasks(
-        [*clients.list_tasks(), (runner.run_episodes,), (governance.reconfigure_banks, clients.end_time)]
+        [
+            *clients.list_tasks(),
+            (runner.run_episodes,),
+            (governance.reconfigure_banks, clients.end_time),
+            *[(inject_service_faults, cluster, names, clients.end_time) for names in (RELAYS, HOSTS)],
+        ]
     )
     recorder.write_event("load_end")
     recorder.run_tasks([(read_final_state, clients)])

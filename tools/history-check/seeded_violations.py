@@ -113,6 +113,19 @@ def drop_history_row(events: list[Json], _: History) -> None:
     event["result"] = [row for row in event["result"] if row["kind"] != "deposit"]
 
 
+@register_violation("undelivered_payment", "history")
+def drop_received_payments(events: list[Json], _: History) -> None:
+    for event in events:
+        if not get_error_code(event["result"]) and not event["is_final"]:
+            event["result"] = [row for row in event["result"] if row["kind"] != "received"]
+
+
+@register_violation("delivered_twice", "history")
+def repeat_received_payment(events: list[Json], _: History) -> None:
+    rows = find_success(events, lambda event: any(row["kind"] == "received" for row in event["result"]))["result"]
+    rows.append(next(row for row in rows if row["kind"] == "received"))
+
+
 @register_violation("committed_payment_rejected", "submission")
 def reject_committed_payment(events: list[Json], history: History) -> None:
     event, time = (

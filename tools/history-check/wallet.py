@@ -6,19 +6,22 @@ import json
 import random
 import shutil
 import subprocess
+import threading
 import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
-from capturing_relay import CapturingRelay
 from disk import Disk
 from ledger_format import BANKS, Json
 from recorder import ENVIRONMENT, get_error_code
+from recording_proxy import Exchange, start_socks_proxy
 
 if TYPE_CHECKING:
     from clients import Clients
 
+# A write of a receipt is larger, and one of a notice is smaller.
+MAX_NOTICE_WRITE_SIZE = 1_024
 # The arguments of Wallet.execute_payment.
 PaymentCommand = tuple[Sequence[object], list[Json], bool, Path | None]
 
@@ -167,11 +170,11 @@ class Wallet:
     def pay_address(self) -> None:
         payee = random.choice([wallet for wallet in self.clients.payers if wallet is not self])
         intent = self.clients.create_intent("address", self.name, payee.name, random.randint(1, 999))
-        has_id, directory = random.random() < 0.5, self.cluster.work_directory / "receipts" / intent["memo"]
+        has_id = random.random() < 0.5
+        directory = random.choice([None, self.cluster.work_directory / "receipts" / intent["memo"]])
         words = ["pay", payee.account["address"], "--amount", format_amount(intent["amount"]), "--memo", intent["memo"]]
-        self.execute_payment(
-            words + ["--receipts", directory] + ["--id", intent["memo"]] * has_id, [intent], has_id, directory
-        )
+        words += ["--receipts", directory] * bool(directory) + ["--id", intent["memo"]] * has_id
+        self.execute_payment(words, [intent], has_id, directory)
 
     def pay_batch(self) -> None:
         if pairs := list(filter(None, (self.take_request() for _ in range(random.randint(2, 6))))):
@@ -207,9 +210,6 @@ class Wallet:
             self.imported_count += 1
 
     def restore_from_seed(self) -> None:
-        # The seed alone does not restore `unrecorded` amounts.
-        if self.run_command("balance", "balance").get("unrecorded"):
-            return
         shutil.rmtree(self.directory)
         seed_path = self.directory.with_suffix(".seed")
         seed_path.touch(0o600)
@@ -233,7 +233,7 @@ class Wallet:
         if not copy_path.exists():
             shutil.copytree(self.directory, copy_path)
             self.disk.sync_writes()
-        elif not self.run_command("balance", "balance").get("unrecorded"):
+        else:
             shutil.rmtree(self.directory)
             copy_path.rename(self.directory)
             self.disk.sync_writes()
@@ -265,34 +265,45 @@ class Wallet:
             time.sleep(random.uniform(0, self.clients.arguments.think_time_s))
 
     def capture_payment(self) -> Json | None:
-        """Returns a payment with a real proof that no bank has received, from a temporary copy of this wallet."""
+        """Returns a payment with a real proof that no bank has received, from a temporary copy of this wallet.
+
+        Its payee has the notice, and never gets a receipt.
+        """
         if not (request := self.clients.take_request(self.name)):
             return None
         directory = self.cluster.work_directory / f"capture-{request['memo']}"
         shutil.copytree(self.directory, directory)
-        relay = CapturingRelay([urls[0] for urls in self.cluster.network["wallet_urls"]], self.clients.ledger_id)
-        network = json.loads((directory / "network.json").read_text())
-        (directory / "network.json").write_text(json.dumps(network | {"wallet_urls": relay.urls}))
-        process = subprocess.Popen(
-            ["septet", "wallet", "pay", request["uri"], "--wallet", directory],
-            env=ENVIRONMENT,
-            stdout=subprocess.DEVNULL,
-            stderr=subprocess.DEVNULL,
-        )
-        while process.poll() is None and not relay.captured.wait(0.05):
-            pass
-        process.kill()
-        process.wait()
-        relay.close()
+        # The notice precedes the intent's event.
+        start, submissions, has_notice = time.time(), list[bytes](), threading.Event()
+
+        def capture_submission(exchange: Exchange) -> bool:
+            if exchange.path == "/v1/messages" and len(exchange.body) <= MAX_NOTICE_WRITE_SIZE:
+                has_notice.set()
+            # An operation without a notice only absorbs a note, or replaces an abandoned attempt.
+            if is_payment := exchange.path.startswith("/v1/payments") and has_notice.is_set():
+                submissions.append(exchange.body)
+            return not is_payment
+
+        with start_socks_proxy(0, self.clients.gateway_keys, capture_submission) as proxy:
+            path = directory / "connection.json"
+            path.write_text(
+                json.dumps(json.loads(path.read_text()) | {"proxy_address": f"127.0.0.1:{proxy.server_address[1]}"})
+            )
+            command = ["septet", "wallet", "pay", request["uri"], "--wallet", directory]
+            with subprocess.Popen(
+                command, env=ENVIRONMENT, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
+            ) as process:
+                while process.poll() is None and not submissions:
+                    time.sleep(0.05)
+                process.kill()
         shutil.rmtree(directory)
-        if not relay.payment:
+        if not submissions:
             return None
-        return self.clients.create_intent(
-            "captured", self.name, request["payee"], request["amount"], request["memo"], payment=relay.payment.hex()
-        )
+        terms = request["payee"], request["amount"], request["memo"]
+        return self.clients.create_intent("captured", self.name, *terms, payment=submissions[0].hex(), start=start)
 
     def spend_twice_repeatedly(self) -> None:
-        """Submits two payments of one note at the same time, to disjoint sets of banks."""
+        """Submits two payments from one state at the same time, to disjoint sets of banks."""
         while self.clients.is_running():
             intents = list(filter(None, [self.capture_payment(), self.capture_payment()]))
             banks = random.sample(BANKS, 7)
