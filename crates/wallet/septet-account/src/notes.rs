@@ -44,6 +44,13 @@ pub(crate) struct Notes {
     flagged_count: usize,
 }
 
+impl crate::Account {
+    /// Lists those of [`Self::list_witness_positions`] that are of notes, and not of states.
+    pub fn list_note_positions(&self) -> impl Iterator<Item = u64> {
+        self.notes.list_positions(0)
+    }
+}
+
 impl Notes {
     pub fn get_total(&self) -> u128 {
         self.total

@@ -145,7 +145,7 @@ impl Network {
 /// A driver runs these futures as tasks of a runtime with several threads. This fails to compile if one cannot.
 #[expect(dead_code)]
 fn require_send(network: &Network, request: Request, listener: &mut crate::MailListener) -> impl Send {
-    let requests = (network.answer_request(request), network.prefetch_witness(), network.complete_paths(&[]));
+    let requests = (network.answer_request(request), network.prefetch_witness(), network.complete_paths(&[], &[]));
     let mail = (network.read_mail(), listener.wait_for_mail(), network.store_snapshot(Vec::new()));
     let searches = (network.find_public_notes(), network.find_request_payments(&[]), network.scan_outputs(0));
     (requests, mail, searches, network.wait_for_registration(), network.retry_deliveries())

@@ -4,8 +4,7 @@ use crate::reads::SUBTREE_TIMEOUT;
 use crate::records::Key;
 use crate::{Network, NetworkError, Result};
 use septet_account::Witness;
-use septet_api::reads::CHANGE_SUBTREE_SIZE;
-use septet_crypto::{FreezeWitness, NotePath, PartialNoteTree, TILE_HEIGHT};
+use septet_crypto::{FreezeWitness, NotePath, PartialNoteTree, TILE_HEIGHT, list_path_nodes};
 use septet_mailbox::Context;
 use septet_mailbox_client::MailboxClient;
 use std::collections::BTreeSet;
@@ -18,6 +17,8 @@ const MAX_PROOF_CONTEXT_AGE: Duration = Duration::from_millis(300);
 pub(crate) const MAX_READ_CONTEXT_AGE: Duration = Duration::from_secs(2);
 /// The pause before the next request, after a server has answered without waiting for a newer anchor.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// The number of leaves under a node of a tile of level 1.
+const SUBTREE_SIZE: u64 = 1 << (2 * TILE_HEIGHT);
 /// The number of paths that one round of requests completes.
 const MAX_CONCURRENT_PATHS: usize = 32;
 
@@ -106,7 +107,7 @@ impl Network {
     /// Keeps the verified `nodes` that belong to the path of `position` among `note_count` notes.
     pub(crate) fn store_path(&self, position: u64, nodes: &PartialNoteTree, note_count: u64) {
         let mut known_nodes = self.get_path_nodes(position);
-        let path = septet_crypto::list_path_nodes(position, note_count);
+        let path = list_path_nodes(position, note_count);
         known_nodes.extend(path.filter_map(|node| Some((node, nodes.get_node(node)?))));
         self.lock_records().set_value(Key::Path(position), &known_nodes);
     }
@@ -133,23 +134,28 @@ impl Network {
         Ok(witnesses.into_iter().map(|witness| witness.path).collect())
     }
 
-    /// Fetches the lowest nodes in the paths of `positions`, and forgets the paths of all other earlier positions.
+    /// Fetches the lowest nodes in the paths of `positions`, and forgets the paths of earlier positions that
+    /// `kept_positions` lacks.
     ///
     /// A later payment then names no range of fewer than 8,192 operations. On a busy ledger, this waits up to about a
     /// second for the newest of those nodes.
-    pub async fn complete_paths(&self, positions: &[u64]) -> Result<()> {
-        let kept = BTreeSet::from_iter(positions.iter().copied());
+    pub async fn complete_paths(&self, positions: &[u64], kept_positions: &[u64]) -> Result<()> {
+        let kept = BTreeSet::from_iter(kept_positions.iter().copied());
         let Some(&last_position) = kept.last() else { return Ok(()) };
         let is_obsolete =
             |key: &Key| matches!(key, Key::Path(other) if *other < last_position && !kept.contains(other));
         self.lock_records().delete_values(is_obsolete);
         let has_subtree = |position: u64| {
-            self.get_path_nodes(position).get_node((TILE_HEIGHT as u8, position / CHANGE_SUBTREE_SIZE)).is_some()
+            let (nodes, end) = (self.get_path_nodes(position), (position + 1).next_multiple_of(SUBTREE_SIZE));
+            let mut lowest_nodes = list_path_nodes(position, end).filter(|node| usize::from(node.0) < TILE_HEIGHT);
+            lowest_nodes.all(|node| nodes.get_node(node).is_some())
         };
-        let incomplete = Vec::from_iter(kept.iter().copied().filter(|&position| !has_subtree(position)));
-        let Some(last_position) = incomplete.last().filter(|_| self.shared.get_hosts().is_ok()) else { return Ok(()) };
+        let incomplete = Vec::from_iter(positions.iter().copied().filter(|&position| !has_subtree(position)));
+        let Some(last_position) = incomplete.iter().max().filter(|_| self.shared.get_hosts().is_ok()) else {
+            return Ok(());
+        };
         if self.shared.state.ledger_data.is_ledger_busy() {
-            let note_count = NoteCount::Secret((last_position + 1).next_multiple_of(CHANGE_SUBTREE_SIZE));
+            let note_count = NoteCount::Secret((last_position + 1).next_multiple_of(SUBTREE_SIZE));
             // The paths are then completed as far as the ledger allows.
             let _ = timeout(SUBTREE_TIMEOUT, self.wait_for_context(note_count, MAX_READ_CONTEXT_AGE)).await;
         }

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use septet_crypto::BankId;
 use septet_http::HttpServer;
 use septet_ledger::{BankEntry, DirectoryProof, GenesisContent, HostEntry, NetworkFile, RelayEntry, ServiceDirectory};
-use septet_mailbox::{Context, GetContext, HostRequest};
+use septet_mailbox::{Context, GetContext, HostRequest, OwnerCommand, OwnerRequest};
 use septet_mailbox_client::MailboxClient;
 use septet_mailbox_host::{HTTP_LIMITS, Host, HostConfig};
 use septet_oblivious::{Discovery, Gateway, KeyFile, ObliviousClient, RelayOptions, get_time_ms};
@@ -59,6 +59,8 @@ pub struct Network {
     pub client: MailboxClient,
     /// The bytes of all bodies between the client and its relay.
     pub transferred_size: Arc<AtomicUsize>,
+    /// The owners' commands that the host with a forgery has answered.
+    pub owner_commands: watch::Receiver<Vec<OwnerCommand>>,
 }
 
 /// Returns a server that passes each request to `url`, and each request's and response's body to `inspect_bodies`.
@@ -98,7 +100,7 @@ impl Network {
         prepare_ledger: impl FnOnce(&mut MockLedger),
     ) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let mut forgery = forgery;
+        let (mut forgery, (command_sender, owner_commands)) = (forgery, watch::channel(Vec::new()));
         let hosts = HOST_NAMES.map(|name| {
             let (path, (server, mut url)) = (directory.path().join(name), {
                 let _guard = host_runtime.enter();
@@ -107,7 +109,13 @@ impl Network {
             let proxy = forgery.take().map(|forgery| {
                 let (proxy_server, proxy_url) = bind_server();
                 let host_url = std::mem::replace(&mut url, proxy_url);
-                (proxy_server, create_proxy(&host_url, move |path, _, body| forgery(path, body)))
+                let command_sender = command_sender.clone();
+                let inspect_bodies = move |path: &str, request: &Bytes, response: &mut Vec<u8>| {
+                    let request = OwnerRequest::from_bytes(request).ok().filter(|_| path == OwnerRequest::PATH);
+                    command_sender.send_modify(|commands| commands.extend(request.map(|request| request.command)));
+                    forgery(path, response);
+                };
+                (proxy_server, create_proxy(&host_url, inspect_bodies))
             });
             let mut config = HostConfig::new(name.into(), server.get_address(), server.get_address(), "".into());
             (config.limits.min_free_bytes, config.limits.max_messages) = (0, NonZeroU32::MAX);
@@ -166,7 +174,7 @@ impl Network {
             _ = counter.fetch_add(request.len() + response.len(), Ordering::Relaxed)
         };
         tokio::spawn(counter_server.serve(create_proxy(&relay_url, count_bytes)));
-        Self { client: create_client(&file, "counted"), directory, file, ledger, transferred_size }
+        Self { client: create_client(&file, "counted"), directory, file, ledger, transferred_size, owner_commands }
     }
 
     /// Waits until both hosts have the ledger's newest checkpoint, and returns it.

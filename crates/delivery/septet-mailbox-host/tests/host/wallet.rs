@@ -5,7 +5,9 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use septet_account::{Input, Keys, Notice, Request};
 use septet_crypto::{Amount, BankId, Note, Nullifier, encode};
-use septet_mailbox::{Cursor, HostRequest as _, OwnerRequest, OwnerResponse, Page, Refusal, RefusalCode, WriteMessage};
+use septet_mailbox::{
+    Cursor, HostRequest as _, OwnerCommand, OwnerRequest, OwnerResponse, Page, Refusal, RefusalCode, WriteMessage,
+};
 use septet_wallet_network::{Mail, Network as WalletNetwork, SharedNetwork};
 use tokio::runtime::Handle;
 
@@ -122,6 +124,41 @@ async fn receives_from_the_other_host_whatever_one_claims() {
         let inputs = read_all_mail(&payee).await;
         assert!(list_amounts(&inputs).contains(&amount));
         assert!(!inputs.iter().any(|input| matches!(input, Input::RecordGap)), "lie {amount}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn makes_no_long_poll_through_a_relay_on_a_busy_ledger() {
+    let (mut network, _) = start_network().await;
+    let [payer, payee] = [1, 2].map(|byte| open_wallet(&network, byte, &Records::new()));
+    payee.prefetch_witness().await.unwrap();
+    // The wallet takes the rate from two checkpoints that are at least this far apart.
+    tokio::time::sleep(std::time::Duration::from_millis(septet_ledger::execution::MIN_ANCHOR_INTERVAL_MS)).await;
+    network.ledger.send_modify(|ledger| ledger.append_block(9..65_536, &[]));
+    network.wait_for_context().await;
+
+    let mut listener = payee.listen_for_mail(false);
+    tokio::select! {
+        _ = listener.wait_for_mail() => panic!("the mailbox is empty"),
+        result = network.owner_commands.wait_for(|commands| !commands.is_empty()) => drop(result.unwrap()),
+    }
+    store_notice(&payer, 1).await;
+    assert_eq!(list_amounts(&listener.wait_for_mail().await.inputs), [1].into());
+    let commands = network.owner_commands.borrow();
+    assert!(commands.iter().all(|command| matches!(command, OwnerCommand::Read { wait_ms: 0, .. })), "{commands:?}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn fetches_a_tile_only_until_the_lowest_nodes_of_a_selected_path_are_complete() {
+    let ((network, _), mut records) = (start_network().await, Records::new());
+    for (seeds, expects_request) in [(9..710, true), (710..800, true), (800..5_000, false)] {
+        network.ledger.send_modify(|ledger| ledger.append_block(seeds.clone(), &[]));
+        network.wait_for_context().await;
+        let wallet = open_wallet(&network, 1, &records);
+        wallet.complete_paths(&[700], &[3, 700]).await.unwrap();
+        let request_count = wallet.get_shared().get_statistics().sum_traffic("host/tile").request_count;
+        assert_eq!(request_count > 0, expects_request, "seeds {seeds:?}");
+        save_changes(&wallet, &mut records);
     }
 }
 

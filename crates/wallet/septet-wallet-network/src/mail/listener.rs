@@ -1,18 +1,25 @@
-//! Waits for mail with one long poll at each host.
+//! Waits for mail with one long poll at each host, or with periodic reads where a relay would see a long poll end.
 
 use super::Mail;
 use crate::Network;
 use crate::backoff::increase_repeat_delay;
+use crate::witness::NoteCount;
 use futures::stream::{self, BoxStream, SelectAll, StreamExt as _};
+use septet_ledger::execution::MIN_ANCHOR_INTERVAL_MS;
 use septet_mailbox::MAX_WAIT_MS;
 use septet_mailbox_client::OwnerSession;
 use std::time::Duration;
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 /// The interval at which the listener looks for a new directory, which can move a mailbox.
 const DIRECTORY_INTERVAL: Duration = Duration::from_mins(10);
 /// A listener that no host has answered for this long searches at the banks, and again at this interval.
 const FALLBACK_INTERVAL: Duration = Duration::from_secs(2);
+/// A relay could pair the end of a long poll with the payer's write, and so learn both addresses. A read at this interval
+/// shows it only that one of the writes since the previous read was for this client: one of 12,000 at 3,000 payments/s.
+const RELAYED_READ_INTERVAL: Duration = Duration::from_secs(4);
+/// The first poll through a relay waits this long at most for the ledger's rate.
+const RATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The result of one poll, and the index of its host.
 type Poll = (usize, Option<Mail>);
@@ -38,20 +45,40 @@ impl Network {
         listener
     }
 
-    fn poll_host(&self, session: OwnerSession) -> impl stream::Stream<Item = Option<Mail>> + use<> {
+    /// Returns whether the ledger has enough payments to hide one among those of [`RELAYED_READ_INTERVAL`].
+    async fn measure_is_ledger_busy(&self) -> bool {
+        let compare_contexts = async {
+            self.wait_for_context(NoteCount::Secret(0), Duration::ZERO).await?;
+            sleep(Duration::from_millis(2 * MIN_ANCHOR_INTERVAL_MS)).await;
+            self.wait_for_context(NoteCount::Secret(0), Duration::ZERO).await
+        };
+        // A relay must not get long polls by withholding the contexts.
+        !matches!(timeout(RATE_TIMEOUT, compare_contexts).await, Ok(Ok(_)))
+            || self.shared.state.ledger_data.is_ledger_busy()
+    }
+
+    fn poll_host(&self, session: OwnerSession, is_direct: bool) -> impl stream::Stream<Item = Option<Mail>> + use<> {
         let position = self.get_mailbox_record(session.get_host_name()).position;
         stream::unfold(
-            (self.clone(), session, position, Duration::ZERO),
-            async |(network, session, position, delay)| {
+            (self.clone(), session, position, Duration::ZERO, is_direct.then_some(false)),
+            async |(network, session, position, delay, is_periodic)| {
+                let is_periodic = match is_periodic {
+                    Some(is_periodic) => is_periodic,
+                    None => network.measure_is_ledger_busy().await,
+                };
                 sleep(delay).await;
-                let (start, wait_time) = (Instant::now(), Duration::from_millis(MAX_WAIT_MS.into()));
+                let wait_time = if is_periodic { Duration::ZERO } else { Duration::from_millis(MAX_WAIT_MS.into()) };
+                let start = Instant::now();
                 let page = network.read_consistently(|| network.read_page(&session, position, wait_time)).await.ok();
-                // A host that answers at once and has nothing for the account must not keep the wallet busy.
-                let is_useful =
-                    page.as_ref().is_some_and(|page| !page.mail.inputs.is_empty() || start.elapsed() > wait_time / 2);
-                let delay = if is_useful { Duration::ZERO } else { increase_repeat_delay(delay) };
+                let delay = match &page {
+                    Some(page) if is_periodic && !page.mail.has_more => RELAYED_READ_INTERVAL,
+                    Some(page) if !page.mail.inputs.is_empty() => Duration::ZERO,
+                    Some(_) if !is_periodic && start.elapsed() > wait_time / 2 => Duration::ZERO,
+                    // A host that answers at once and has nothing for the account must not keep the wallet busy.
+                    _ => increase_repeat_delay(delay),
+                };
                 let position = page.as_ref().map_or(position, |page| page.position);
-                Some((page.map(|page| page.mail), (network, session, position, delay)))
+                Some((page.map(|page| page.mail), (network, session, position, delay, Some(is_periodic))))
             },
         )
     }
@@ -65,7 +92,7 @@ impl MailListener {
         };
         let sessions = network.open_sessions().unwrap_or_default().into_iter().filter_map(connect).enumerate();
         self.polls = sessions
-            .map(|(index, session)| network.poll_host(session).map(move |mail| (index, mail)).boxed())
+            .map(|(index, session)| network.poll_host(session, *is_direct).map(move |mail| (index, mail)).boxed())
             .collect();
         self.failures = vec![false; self.polls.len()];
         self.refresh_time = Instant::now() + DIRECTORY_INTERVAL;

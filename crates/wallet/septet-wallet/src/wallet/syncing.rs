@@ -5,7 +5,7 @@ use crate::engine::{Draft, Store};
 use crate::{Result, WalletError};
 use septet_account::{Account, ImportedNoteStatus, Input, PaymentRequest};
 use septet_wallet_network::Mail;
-use std::{convert::Infallible, time::Duration};
+use std::{collections::BTreeSet, convert::Infallible, time::Duration};
 use tokio::time::{sleep, timeout};
 
 /// It covers the longest random delay, a proof and a commit.
@@ -285,7 +285,7 @@ impl Wallet {
             timeout(HOST_TIMEOUT, self.update_hosts()).await.ok();
         };
         let (result, ()) = tokio::join!(complete_operations, use_hosts);
-        self.complete_paths().await;
+        self.complete_note_paths().await;
         match result {
             // The status shows a freeze, and a wallet without a circuit still receives.
             Err(WalletError::Frozen | WalletError::UnsupportedCircuit(_)) => Ok(()),
@@ -355,18 +355,33 @@ impl Wallet {
             Ok(())
         };
         self.engine.run_command(Vec::new(), finish).await?;
-        tokio::join!(self.update_hosts(), self.complete_paths()).0
+        tokio::join!(self.update_hosts(), self.complete_note_paths()).0
     }
 
     async fn update_hosts(&self) -> Result<()> {
         tokio::join!(self.store_snapshot(), self.engine.network.retry_deliveries()).0
     }
 
-    /// Fetches the missing nodes of the paths that later proofs need, so that a payment reads nothing that is its own.
+    /// Fetches the lowest nodes in the paths of the account's states, so that the next payment does not name this one.
+    ///
+    /// Call it after a payment, and never near a read of the mailboxes: a host could then attribute those states.
     pub async fn complete_paths(&self) {
-        let list_positions = |store: &Store| Ok(store.account.as_ref().map(Account::list_witness_positions));
-        if let Ok(Some(positions)) = self.engine.read_store(list_positions).await {
-            timeout(HOST_TIMEOUT, self.engine.network.complete_paths(&positions)).await.ok();
+        self.complete_selected_paths(false).await;
+    }
+
+    /// Does the same for the received notes, whose times the account's hosts know anyway.
+    async fn complete_note_paths(&self) {
+        self.complete_selected_paths(true).await;
+    }
+
+    async fn complete_selected_paths(&self, selects_notes: bool) {
+        let list_positions =
+            |account: &Account| (account.list_witness_positions(), BTreeSet::from_iter(account.list_note_positions()));
+        let read_positions = move |store: &Store| Ok(store.account.as_ref().map(list_positions));
+        if let Ok(Some((all_positions, note_positions))) = self.engine.read_store(read_positions).await {
+            let is_selected = |position: &u64| note_positions.contains(position) == selects_notes;
+            let positions = Vec::from_iter(all_positions.iter().copied().filter(is_selected));
+            timeout(HOST_TIMEOUT, self.engine.network.complete_paths(&positions, &all_positions)).await.ok();
         }
     }
 }
