@@ -169,7 +169,7 @@ Three windows are a large part of a short period, so the new rule gives a larger
 It needs those anyway: the wallet reads every window of a range of up to 32, and the only marked sync had such a range. **That fix passes the old scenario, but does not apply to a sync after more than 109 s.**
 
 No single connection of `b0d03c3` matched a pattern in a late sync or a restore, where those of 0.2.0 did. All connections of the command together still match. Banks can group those only by time, among other
-wallets' reads, which the load does not make. [The open bug](bugs/open/paid-request-marks-sync.md#what-stays-open) calculates what remains of it then.
+wallets' reads, which the load does not make. [The open bug](bugs/fixed/paid-request-marks-sync.md#what-stays-open) calculates what remains of it then.
 
 ### Suspicions from an earlier check
 

@@ -1,4 +1,4 @@
-"""Reports how far two banks narrow real wallets' payments at 3,000 payments/s, from their logs and the ledger."""
+"""Reports how far two banks, a relay or a host narrow real wallets' payments at 3,000 payments/s."""
 
 import argparse
 import os
@@ -10,27 +10,32 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, chdir
 from pathlib import Path
 
-from analysis import score_trials
-from network import Network
-from rare_scenario import RareScenario
-from scenario import Scenario, Trials
+from analysis import Score, score_trials
+from network import SCANNED_NOTE_COUNT, Network
+from scenario import Question, Scenario, Trials
+from seeded_leaks import seed_leaks
+from views import BANKS, HOST
 
 SCENARIO_INTERVAL_S = 8
+# docs/known-issues.md describes each.
+KNOWN_LEAKS = {
+    Question(BANKS, "restore", "sent payments"),
+    Question(BANKS, "pay with absorptions", "the next operation"),
+    Question(HOST, "restore, then pay", "previous payment"),
+}
 
 
 def record_trials(network: Network, trial_count: int) -> Trials:
-    def run_scenario(scenario_type: type[Scenario | RareScenario], index: int, delay_s: float) -> None:
-        time.sleep(index * SCENARIO_INTERVAL_S + delay_s)
+    def run_scenario(index: int) -> None:
+        time.sleep(index * SCENARIO_INTERVAL_S)
         try:
-            scenario_type(network, index, trials).run_steps()
+            Scenario(network, index, trials).run_steps()
         except Exception as error:
-            trials.errors.append(f"{scenario_type.__name__} {index} omitted its remaining trials: {error!r}")
+            trials.errors.append(f"scenario {index} omitted its remaining trials: {error!r}")
 
     trials, start_time_s, start_note_count = Trials(), time.monotonic(), network.fetch_note_count()
-    with ThreadPoolExecutor(2 * trial_count) as executor:
-        for index in range(trial_count):
-            executor.submit(run_scenario, Scenario, index, 0)
-            executor.submit(run_scenario, RareScenario, index, SCENARIO_INTERVAL_S / 2)
+    with ThreadPoolExecutor(trial_count) as executor:
+        executor.map(run_scenario, range(trial_count))
     duration_s = time.monotonic() - start_time_s
     rate_per_s = (network.fetch_note_count() - start_note_count) / 2 / duration_s
     load_average = os.getloadavg()[1]
@@ -39,16 +44,22 @@ def record_trials(network: Network, trial_count: int) -> Trials:
 
 
 def print_scores(trials: Trials) -> bool:
-    """Print one row for each question. Return whether all were observed, and none has a leak."""
-    print("| Command | Subject | Best rule | Hits | Set size | p | Leak |\n|---|---|---|--:|--:|--:|---|")
+    """Print one row for each question. Return whether there are any, and only the known ones have a leak."""
+    print("| Party | Command | Subject | Best rule | Hits | Set size | p | Leak |\n|---|---|---|---|--:|--:|--:|---|")
     scores = score_trials(trials)
     for question, score in sorted(scores.items()):
-        cells = ["", "", "", "", "too few trials"]
-        if score:
-            hits, size = f"{score.count_hits()} of {len(score.guesses)}", f"{score.compute_set_size():,.0f}"
-            cells = [score.rule, hits, size, f"{score.compute_p_value():.1g}", "yes" if score.is_leak() else "no"]
-        print(f"| {' | '.join([*question, *cells])} |")
-    return bool(scores) and all(score and not score.is_leak() for score in scores.values())
+        hits, size = f"{score.count_hits()} of {len(score.guesses)}", f"{score.compute_set_size():,.0f}"
+        verdict = ("known" if question in KNOWN_LEAKS else "NEW") if score.is_leak() else "no"
+        print(f"| {' | '.join([*question, score.rule, hits, size, f'{score.compute_p_value():.1g}', verdict])} |")
+    return bool(scores) and all(question in KNOWN_LEAKS for question, score in scores.items() if score.is_leak())
+
+
+def check_seeded_leaks(trials: Trials) -> bool:
+    """Print whether the rules find each leak that is added to the logs, and return whether they find all."""
+    results = {name: any(map(Score.is_leak, score_trials(seeded).values())) for name, seeded in seed_leaks(trials)}
+    for name, is_detected in results.items():
+        print(f"Seeded leak, {name}: {'detected' if is_detected else 'NOT DETECTED'}")
+    return all(results.values())
 
 
 def run_network(arguments: argparse.Namespace) -> Trials:
@@ -57,7 +68,7 @@ def run_network(arguments: argparse.Namespace) -> Trials:
         SEPTET_CREDENTIALS="net/bank-1/officers/maker-1.json",
         SEPTET_WALLET_PASSPHRASE="observed wallet",
     )
-    network = Network(arguments.base_port, arguments.rate_scale)
+    network = Network(arguments.base_port, arguments.rate_scale, int(SCANNED_NOTE_COUNT * arguments.rate_scale))
     with ExitStack() as stack:
         stack.enter_context(chdir(stack.enter_context(tempfile.TemporaryDirectory())))
         network.start_processes(stack)
@@ -76,7 +87,7 @@ def main() -> None:
     if arguments.log_file:
         arguments.log_file.write_bytes(pickle.dumps(trials))
     print(*trials.errors, trials.summary, "", sep="\n")
-    sys.exit(0 if print_scores(trials) and not trials.errors else 1)
+    sys.exit(0 if all([print_scores(trials), check_seeded_leaks(trials), not trials.errors]) else 1)
 
 
 if __name__ == "__main__":

@@ -1,12 +1,14 @@
-"""The notes that the requests of one connection name."""
+"""The notes that the requests to a bank name."""
 
 import io
-from dataclasses import dataclass, replace
+from collections import defaultdict
+from dataclasses import dataclass
 
 from network import SCANNED_NOTE_COUNT, Note
-from relay import Connection, Request
+from recording_proxy import Exchange
 
-ENDPOINTS_WITHOUT_POSITIONS = {"payments", "status"}
+ENDPOINTS_WITHOUT_POSITIONS = {"payments", "status", "parameters", "committees", "directory"}
+BOUND_RADIUS = 1_024
 TILE_WIDTH = 256
 
 
@@ -47,29 +49,12 @@ class Reader(io.BytesIO):
 
 
 class Session:
-    """A decoded connection. An unknown request or field raises ValueError, so that none goes unexamined."""
+    """A decoded request. An unknown path or field raises ValueError, so that none goes unexamined."""
 
-    def __init__(self, connection: Connection) -> None:
-        self.end_time_s, self.close_time_s = connection.end_time_s, connection.close_time_s
-        # Where the wallet searched for tags.
-        self.lookups: list[Bucket] = []
-        self.sync_start_index = 0
-        # Where it read notes or their paths.
-        self.windows: list[Bucket] = []
-        self.tiles: list[Bucket] = []
-        # The windows of one position. A wallet reads them for the times that delimit a cover.
-        self.single_outputs: list[Bucket] = []
-        # The windows that did not repeat the shares of the previous one, such as the first of a cover.
-        self.windows_with_shares: list[Bucket] = []
-        # The parts of the windows that the same sync had searched. A shop's connection carries many syncs.
-        self.intersections: list[Bucket] = []
-        # Single positions, such as the start of a search.
-        self.bounds: list[int] = []
-        self.has_cohort = self.has_key_download = self.has_freeze_version = False
-        for request in connection.parse_requests():
-            self.decode_request(request)
-
-    def decode_request(self, request: Request) -> None:
+    def __init__(self, request: Exchange) -> None:
+        self.events: set[str] = set()
+        # The notes that the request names, by rule.
+        self.candidates: dict[str, list[Bucket]] = defaultdict(list)
         match request.path.partition("?")[0].split("/")[2:]:
             case ["reads"]:
                 self.decode_read(Reader(request.body[1:]))
@@ -77,72 +62,71 @@ class Session:
                 self.add_lookup(Bucket(*map(int, (prefix, prefix_bits, start, end))))
             case ["tiles", level, index, _]:
                 size = TILE_WIDTH ** (int(level) + 1)
-                self.tiles.append(Bucket(0, 0, int(index) * size, (int(index) + 1) * size))
-            case ["proving-keys", _]:
-                self.has_key_download = True
+                self.candidates["tiles"].append(Bucket(0, 0, int(index) * size, (int(index) + 1) * size))
+            case ["note-operations", position]:
+                self.candidates["named operations"].append(Bucket(0, 0, int(position), int(position) + 2))
+            case ["proving-key-parts", *_]:
+                self.events.add("key download")
+            case ["nullifiers" | "operations", _]:
+                self.events.add("query for an operation")
             case ["freeze-list", *_]:
-                self.has_freeze_version = True
+                self.events.add("freeze version")
             case [endpoint, *_] if endpoint in ENDPOINTS_WITHOUT_POSITIONS:
                 pass
             case _:
                 raise ValueError(f"the observer cannot decode a request for {request.path}")
 
+    def add_bound(self, position: int) -> None:
+        self.candidates["bounds"].append(Bucket(0, 0, position - BOUND_RADIUS, position + BOUND_RADIUS))
+
     def add_lookup(self, bucket: Bucket) -> None:
-        self.bounds += [bucket.start, bucket.end]
-        if bucket.is_cohort():
-            self.has_cohort = True
-        elif bucket.end > SCANNED_NOTE_COUNT:
-            self.lookups.append(bucket)
+        self.add_bound(bucket.start)
+        self.add_bound(bucket.end)
+        self.events.add("cohort read" if bucket.is_cohort() else "lookup")
+        if not bucket.is_cohort() and bucket.end > SCANNED_NOTE_COUNT:
+            self.candidates["lookups"].append(bucket)
 
     def add_window(self, window: Bucket) -> None:
-        self.windows.append(window)
-        for lookup in self.lookups[self.sync_start_index :]:
-            if (start := max(lookup.start, window.start)) < (end := min(lookup.end, window.end)):
-                self.intersections.append(replace(lookup, start=start, end=end))
+        self.events.add("note read")
+        self.candidates["reads"].append(window)
 
     def decode_read(self, reader: Reader) -> None:
         if reader.read_integer(1):
-            self.bounds.append(reader.read_integer(8))
+            self.add_bound(reader.read_integer(8))
             if reader.read_integer(1):
                 reader.skip_share()
                 reader.read_integer(1)
             else:
-                self.sync_start_index = len(self.lookups)
                 reader.read_integer(32 * reader.read_integer(1))
         for _ in range(reader.read_integer(4)):
-            window_count = len(self.windows)
             self.decode_table(reader)
-            for _ in range(share_count := reader.read_integer(4)):
+            for _ in range(reader.read_integer(4)):
                 reader.skip_share()
-            if share_count and self.windows[window_count:] and self.windows[-1] not in self.single_outputs:
-                self.windows_with_shares.append(self.windows[-1])
         if rest := reader.read():
             raise ValueError(f"a read request has {len(rest)} bytes of unknown fields")
 
     def decode_table(self, reader: Reader) -> None:
         match reader.read_integer(1):
             case 0:  # Keys
-                self.add_lookup(bucket := reader.read_bucket())
-                # Builds without Directory add slot_bits, which is 0 for a cohort. The next field, a count, is 1.
-                if not bucket.is_cohort() or reader.getvalue()[reader.tell()] == 0:
-                    reader.read_integer(1)
+                self.add_lookup(reader.read_bucket())
             case 1:  # Notes
                 if not (bucket := reader.read_bucket()).is_cohort():
                     self.add_window(bucket)
-                self.bounds.append(reader.read_integer(8))
+                self.add_bound(reader.read_integer(8))
             case 2:  # Outputs
                 if (bucket := Bucket(0, 0, reader.read_integer(8), reader.read_integer(8))).end > SCANNED_NOTE_COUNT:
                     self.add_window(bucket)
-                    if bucket.end - bucket.start == 1:
-                        self.single_outputs.append(bucket)
-            case 3:  # Change, whose sequence number is that of the connection's own payment
-                self.bounds.append([reader.read_integer(size) for size in (8, 8, 1)][1])
+            case 3:  # Change
+                self.events.add("query for an operation")
+                self.add_bound([reader.read_integer(size) for size in (8, 8, 1)][1])
             case 4:  # FreezeUpdate
-                self.has_freeze_version = True
+                self.events.add("freeze version")
                 reader.read_integer(8)
                 reader.read_integer(32 * reader.read_integer(1))
+            case 5:  # FreezeExcerpt
+                reader.read_integer(2)
             case 6:  # Directory
                 _, start, end, _ = map(reader.read_integer, (1, 8, 8, 1))
                 self.add_lookup(Bucket(0, 0, start, end))
             case variant:
-                raise ValueError(f"table variant is {variant}, expected 0 to 4, or 6")
+                raise ValueError(f"table variant is {variant}, expected 0 to 6")

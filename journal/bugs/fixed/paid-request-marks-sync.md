@@ -1,6 +1,6 @@
 # A bank that paid a request recognized the payee's sync
 
-Status: fixed for the connections and for ranges of up to 32 windows, and open for the times of reads of old covers
+Status: fixed. Mailboxes have replaced these reads, so what follows describes the wallet of 0.3.0. [Other requests](../open/wallet-requests-link-operations.md) of the new wallet link operations
 
 `tools/observer` paid one request in three windows, and picked out the payee's sync in 20 of 20 trials. The other windows of that connection then confirmed other payments of the payee.
 

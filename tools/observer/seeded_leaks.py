@@ -1,0 +1,44 @@
+"""Requests that a faulty wallet could send. Each is added to the logs of one question, and the rules must find it."""
+
+import struct
+from collections.abc import Iterator
+
+from network import Log, Note
+from recording_proxy import Exchange
+from scenario import Question, Trials
+from views import BANKS, COMMAND_OFFSET, HOST, OBSERVED_BANKS, OBSERVED_HOST, RELAY, list_write_times_s
+
+SNAPSHOT_BODY = bytes(COMMAND_OFFSET) + b"\1"
+
+
+def create_request(gateway: str, path: str, body: bytes = b"", time_s: float = 1) -> Exchange:
+    return Exchange(0, "", len(body), time_s, gateway, path, body, 4_096, time_s)
+
+
+def name_operation(note: Note) -> Log:
+    return [create_request(OBSERVED_BANKS[0], f"/v1/note-operations/{note.position}")]
+
+
+def name_tile(note: Note) -> Log:
+    tile = create_request(OBSERVED_HOST, "/v1/tile", struct.pack("<BBQQ", 1, 0, note.position // 64, 0))
+    return [create_request(OBSERVED_HOST, "/v1/mailbox", SNAPSHOT_BODY), tile]
+
+
+def seed_leaks(trials: Trials) -> Iterator[tuple[str, Trials]]:
+    """Yield the name of each leak, and the trials of the one question that has it."""
+    for name, question, create_log in [
+        ("pay names its previous payment to a bank", Question(BANKS, "second pay", "previous payment"), name_operation),
+        ("a sync fetches the tile of a sent payment", Question(HOST, "sync", "sent payment"), name_tile),
+    ]:
+        rows = [(log + create_log(notes[0]), notes) for log, notes in trials.positions.get(question, [])]
+        yield name, Trials(positions={question: rows})
+    for name, party, request in [
+        ("pay downloads a key just before its notice", BANKS, (OBSERVED_BANKS[0], "/v1/proving-key-parts/0", b"")),
+        ("pay stores a snapshot just before its notice", HOST, (OBSERVED_HOST, "/v1/mailbox", SNAPSHOT_BODY)),
+        ("the payee's poll ends at the notice", RELAY, (OBSERVED_HOST, "/v1/mailbox", b"")),
+    ]:
+        timing_trials = [
+            trial._replace(source=[create_request(*request, list_write_times_s(trial.payer_log)["notice"])])
+            for trial in trials.timing.get(Question(HOST, "second pay", "the payment"), [])
+        ]
+        yield name, Trials(timing={Question(party, "second pay", "the payment"): timing_trials})
