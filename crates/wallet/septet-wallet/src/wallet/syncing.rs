@@ -17,6 +17,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A listening wallet acknowledges its messages at this interval, and looks for deposits and freezes.
 const LISTENER_SYNC_INTERVAL: Duration = Duration::from_secs(10);
 
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
 const DEFAULT_MAX_SCAN_COUNT: u64 = 65_536;
 /// The search for other copies' operations costs in proportion to the outputs since the last one. Up to this many, a
 /// sync makes it without any sign of another copy.
@@ -234,6 +236,10 @@ impl Wallet {
 
     /// Credits all that has arrived, and finds what other copies have done. It waits for no operation of this copy.
     pub async fn update_balance(&self, options: SyncOptions) -> Result<()> {
+        self.run_sync(options, false).await
+    }
+
+    async fn run_sync(&self, options: SyncOptions, is_listening: bool) -> Result<()> {
         let (engine, failure_count) = (&self.engine, self.engine.get_failure_count());
         self.load_core().await?;
         let (time_ms, note_count) = self.read_context().await?;
@@ -256,7 +262,14 @@ impl Wallet {
         if engine.run_command(Vec::new(), start_scan).await? {
             self.scan_outputs().await?;
         }
-        engine.wait_until(failure_count, |activity, _| !activity.has_due_reads).await?;
+        if is_listening {
+            // Each new receipt adds a read, so only the reads of what other copies have received can end.
+            while self.read_backlog().await?.unread_output_count > 0 {
+                sleep(BACKLOG_POLL_INTERVAL).await;
+            }
+        } else {
+            engine.wait_until(failure_count, |activity, _| !activity.has_due_reads).await?;
+        }
         let finish = move |draft: &mut Draft<'_>| {
             let state = &mut draft.store.state;
             (state.synced_time_ms, state.synced_note_count, state.is_complete) = (Some(time_ms), note_count, true);
@@ -326,13 +339,13 @@ impl Wallet {
         };
         let sync_periodically = async {
             self.request_operation_search().await?;
-            let mut result = self.update_balance(SyncOptions::default()).await;
+            let mut result = self.run_sync(SyncOptions::default(), true).await;
             loop {
                 let has_failed = result.is_err();
                 report_sync(result);
                 sleep(if has_failed { RETRY_INTERVAL } else { LISTENER_SYNC_INTERVAL }).await;
                 result = if has_failed {
-                    self.update_balance(SyncOptions::default()).await
+                    self.run_sync(SyncOptions::default(), true).await
                 } else {
                     self.refresh_listener().await
                 };
