@@ -54,7 +54,17 @@ candidates are the contexts, of which a payer asks two hosts before its proof an
 
 An earlier run through relays had a p50 of 3 s at 500 payments/s, and collapsed at 2,000/s. With the same program and a fifth of the machine idle, 2,000/s had a p50 of 144 ms
 and a p99 of 181 ms at 30 ms on every link, without a violation. No window or stream limit was reached: a relay has four connections to each worker, each with a window of
-1 MB for requests of 2 kB. The collapse was therefore a lack of processors. A fixed hedge delay of 700 ms then sent every slow request a second time. The client now adapts that delay, and has a budget for its hedges.
+1 MB for requests of 2 kB. The collapse therefore needs a lack of processors.
+
+It still occurs then, although the client's hedges now adapt and have a budget. With a load average of 250 to 300 and 2,000 payments/s, one run of each kind gave:
+
+| Path | Acknowledged | Submissions | `overloaded` answers | Generator | Relays | Workers |
+|---|--:|--:|--:|--:|--:|--:|
+| Direct | 21,022 of 21,022 | 87,000 | 1,817 | 7 s | 0 s | 26 s |
+| Through relays | 3,535 of 21,025 | 130,000 | 332 | 28 s | 4 s | 34 s |
+
+The relays' CPU time suffices for only about a quarter of those submissions. Most of them therefore seem to have waited in the generator, which encrypts each one for about 200 us, or
+in its connections to the relays. Such a queue refuses nothing, so the wallets' retries lengthen it. The queue has not been observed directly, and **this collapse is not fixed**.
 
 The relay did waste CPU time. A quarter of its samples were in the kernel's task switches and wake-ups, because each request passes between several tasks that idle threads steal.
 
