@@ -74,6 +74,7 @@ The model that ported these tests lists its changes here. No other model has che
 | `finds_what_a_newer_copy_did_in_a_plain_sync` | No repeated tag | Requests have no counter |
 | `pays_no_row_twice_beside_a_delayed_payment` | A lost copy's payment may commit late, but no row is paid twice | Subaccounts are independent |
 | `refuses_a_changed_paid_row_that_followed_an_unpaid_one` | `id_conflict` in both runs, with the exact balance | The pending row ends before the batch starts |
+| `frees_the_alias_of_an_expired_payment` | The attempt is withheld instead of rejected | A rejected payment ends, and the next one waits without an attempt that could expire |
 | `reads_no_output_with_a_copied_tag` | Only the payments of requests | States have no tag that a wallet looks for |
 | `spends_fragmented_balance` | Pays with a shop's options, and checks no progress reports | **Weaker.** A person's wallet absorbs its 1,000 notes one after another |
 | The restore in `sends_the_same_requests_for_every_account`, the second page of an interrupted restore, and the withdrawal after a freeze that the wallet has not seen | Expected to fail | **Regressions**, which the known issues list |

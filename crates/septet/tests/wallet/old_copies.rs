@@ -459,12 +459,11 @@ async fn frees_the_alias_of_an_expired_payment() {
     let network = Network::start_with_anchor_lifetime(ANCHOR_LIFETIME_MS).await;
     let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
     let (first_request, second_request) = (payee.create_request("30", "").await, payee.create_request("50", "").await);
-    payer.gateways.set_policy(|exchange| match exchange.is_submission() {
-        true => Behavior::Reject(ErrorCode::InvalidProof),
-        false => Behavior::Forward,
-    });
-    payer.try_command(&["pay", &first_request]).await.unwrap_err();
-    payer.try_command(&["pay", &first_request, "--id", "rent"]).await.unwrap_err();
+    payer.intercept_payment(&["pay", &first_request], 0).await.unwrap();
+    payer.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Overloaded));
+    payer.set_connection(None, 3);
+    assert_eq!(payer.get_error_code(&["pay", &first_request, "--id", "rent"]).await, "pending");
+    payer.set_connection(None, crate::common::TIMEOUT.as_secs() as u32);
     let expiry_ms = network.get_checkpoint().await.time_ms + ANCHOR_LIFETIME_MS;
     network.wait_for_time(expiry_ms).await;
     payer.gateways.set_policy(|_| Behavior::Forward);

@@ -7,7 +7,7 @@ use crate::sessions::WITHDRAW;
 use crate::traffic::{SimulatedProver, create_output};
 use crate::user::{RESTORE_WITHOUT_SCAN, User, select_after};
 use futures::future::BoxFuture;
-use septet_api::reads::Share;
+use septet_api::{endpoint::PROVING_KEY_PART, reads::Share};
 use septet_proof::{Proof, circuit::synthesize_assignment};
 use septet_wallet::{Instruction, Options, ProofTask, Prover};
 use std::{collections::BTreeMap, sync::Arc};
@@ -34,7 +34,9 @@ fn count_bytes(exchanges: &[Exchange]) -> usize {
 
 /// Returns the bytes that `user` has exchanged with banks and hosts since the last call, and its requests to banks.
 fn take_traffic(user: &User) -> (usize, Vec<Exchange>) {
-    let (exchanges, requests) = (user.gateways.take_exchanges(), user.gateways.take_host_requests());
+    let (mut exchanges, requests) = (user.gateways.take_exchanges(), user.gateways.take_host_requests());
+    // `register` downloads the key, unless its proof is simulated as here.
+    exchanges.retain(|exchange| !exchange.path.starts_with(PROVING_KEY_PART.get_prefix()));
     // A slow host's request is repeated at the other. A mailbox's requests differ for each host.
     let sizes =
         requests.iter().map(|request| ((&request.path, &request.body), request.body.len() + request.response_size));
@@ -70,7 +72,7 @@ async fn bounds_requests_and_bytes_on_a_large_ledger() {
     let other_payee = User::create(&network, 0).await;
     other_payee.gateways.prevent_read_retries();
     other_payee.sync_balance().await;
-    // The first payment downloads the proving key, and a slow host makes any of them ask the banks.
+    // A slow host makes a payment ask the banks.
     let mut payment_size = 0;
     wait_until("a payment sends the banks only its submission", async || {
         payer.run_command(&["pay", &other_payee.create_request("1", "").await]).await;
