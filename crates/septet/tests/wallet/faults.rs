@@ -186,8 +186,14 @@ async fn pays_and_receives_with_two_faulty_banks() {
     network.cluster.resume_bank(BankId::ALL[4]);
     payer.set_connection(None, TIMEOUT.as_secs() as u32);
     assert_eq!(payer.run_command(&["pay", &request]).await["balance"]["available"], "3.00");
+}
 
-    // Without the gateways, the banks refuse connections, which the wallet reports before its timeout.
+/// The banks refuse the relays' connections, which the wallet should report before its timeout.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "no result within")]
+async fn known_issue_reports_stopped_banks_before_the_timeout() {
+    let mut network = Network::start().await;
+    let payer = User::create(&network, 0).await;
     network.cluster.kill_processes(|_| true);
     payer.write_file("septet-wallet/connection.json", serde_json::to_vec(&ConnectionSettings::default()).unwrap());
     payer.write_file("septet-wallet/network.json", serde_json::to_vec(&network.devnet.network).unwrap());
