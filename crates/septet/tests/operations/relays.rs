@@ -50,6 +50,8 @@ impl Prover for RecordingProver {
 /// Lets a new wallet pay itself through the directory's relays, and returns that payment with its proof.
 pub async fn commit_payment(devnet: &TestDevnet) -> ProvenOperation {
     devnet.run(&format!("{} --amount 60 --reference first", devnet.register_wallet()));
+    // The account's opening downloads the proving key.
+    devnet.run("wallet register");
     let path = devnet.get_path().join("septet-wallet");
     let key_bytes = fs::read(path.join("proving-key.bin")).unwrap();
     let key = ProvingKey::from_bytes(&key_bytes, &ProvingKey::hash_bytes(&key_bytes)).unwrap();

@@ -205,6 +205,16 @@ impl Engine {
         }
     }
 
+    /// Like [`Self::wait_until`], for a `condition` that only reads fulfil. A freeze stops no read, so it is no failure.
+    pub async fn wait_for_reads(&self, mut failure_count: u64, condition: impl Fn(&Activity) -> bool) -> Result<()> {
+        loop {
+            match self.wait_until(failure_count, |activity, _| condition(activity)).await {
+                Err(WalletError::Frozen) => failure_count = self.get_failure_count(),
+                result => return result,
+            }
+        }
+    }
+
     /// Waits for a running step, saves what the network layer has learned since, and releases the files and the lock.
     pub fn close(&self) -> Result<()> {
         let mut store = self.store.lock();

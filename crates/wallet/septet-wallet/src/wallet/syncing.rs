@@ -213,7 +213,7 @@ impl Wallet {
             Ok(is_due.then(|| draft.engine.activity.borrow().sync_count))
         };
         let Some(sync_count) = self.engine.run_command(Vec::new(), start).await? else { return Ok(()) };
-        self.engine.wait_until(failure_count, |activity, _| activity.sync_count > sync_count).await?;
+        self.engine.wait_for_reads(failure_count, |activity| activity.sync_count > sync_count).await?;
         let finish = move |draft: &mut Draft<'_>| {
             (draft.store.state.may_lack_operations, draft.store.state.searched_note_count) = (false, note_count);
             Ok(())
@@ -268,7 +268,7 @@ impl Wallet {
                 sleep(BACKLOG_POLL_INTERVAL).await;
             }
         } else {
-            engine.wait_until(failure_count, |activity, _| !activity.has_due_reads).await?;
+            engine.wait_for_reads(failure_count, |activity| !activity.has_due_reads).await?;
         }
         let finish = move |draft: &mut Draft<'_>| {
             let state = &mut draft.store.state;
