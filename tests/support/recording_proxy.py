@@ -70,8 +70,10 @@ class GatewayKeys:
         if (gateway, key_id) not in self.keys:
             file_name = "secrets/worker/gateway.keys" if gateway.startswith("bank-") else "gateway.key"
             content = (self.network_directory / gateway / file_name).read_bytes()
-            seed, first_index = struct.unpack_from("<32x 32s 4x I", content, len(KEY_FILE_HEADER))
-            for _ in range((key_id - first_index) % 256):
+            seed, first_day, first_index, count = struct.unpack_from("<32x 32s 3I", content, len(KEY_FILE_HEADER))
+            # The key is that of today, yesterday or tomorrow, and `key_id` is its index modulo 256.
+            min_index = max(min(int(time.time()) // 86_400 - first_day, count - 1) - 1, first_index)
+            for _ in range(first_index, min_index + (key_id - min_index) % 256):
                 seed = hash_domain("septet/gateway-chain/v1", seed)
             key_pair = SUITE.kem.derive_key_pair(hash_domain("septet/gateway-key-seed/v1", seed))
             self.keys[gateway, key_id] = key_pair.private_key
