@@ -5,7 +5,7 @@ from collections.abc import Iterator
 
 from network import Log, Note
 from recording_proxy import Exchange
-from scenario import Question, Trials
+from scenario import Question, TimingTrial, Trials
 from views import BANKS, COMMAND_OFFSET, HOST, OBSERVED_BANKS, OBSERVED_HOST, RELAY, list_write_times_s
 
 SNAPSHOT_BODY = bytes(COMMAND_OFFSET) + b"\1"
@@ -24,6 +24,11 @@ def name_tile(note: Note) -> Log:
     return [create_request(OBSERVED_HOST, "/v1/mailbox", SNAPSHOT_BODY), tile]
 
 
+def get_start_time_s(party: str, trial: TimingTrial) -> float:
+    """Return the first time of the payment that `party` sees."""
+    return trial.payment.anchor_time_ms / 1000 if party == BANKS else list_write_times_s(trial.payer_log)["notice"]
+
+
 def seed_leaks(trials: Trials) -> Iterator[tuple[str, Trials]]:
     """Yield the name of each leak, and the trials of the one question that has it."""
     for name, question, create_log in [
@@ -33,12 +38,12 @@ def seed_leaks(trials: Trials) -> Iterator[tuple[str, Trials]]:
         rows = [(log + create_log(notes[0]), notes) for log, notes in trials.positions.get(question, [])]
         yield name, Trials(positions={question: rows})
     for name, party, request in [
-        ("pay downloads a key just before its notice", BANKS, (OBSERVED_BANKS[0], "/v1/proving-key-parts/0", b"")),
+        ("pay downloads a key just before its anchor", BANKS, (OBSERVED_BANKS[0], "/v1/proving-key-parts/0", b"")),
         ("pay stores a snapshot just before its notice", HOST, (OBSERVED_HOST, "/v1/mailbox", SNAPSHOT_BODY)),
         ("the payee's poll ends at the notice", RELAY, (OBSERVED_HOST, "/v1/mailbox", b"")),
     ]:
         timing_trials = [
-            trial._replace(source=[create_request(*request, list_write_times_s(trial.payer_log)["notice"])])
+            trial._replace(source=[create_request(*request, get_start_time_s(party, trial))])
             for trial in trials.timing.get(Question(HOST, "second pay", "the payment"), [])
         ]
         yield name, Trials(timing={Question(party, "second pay", "the payment"): timing_trials})

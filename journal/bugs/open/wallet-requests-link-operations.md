@@ -3,7 +3,7 @@
 Status: open, except for the two fixed leaks at the end
 
 A model that had not written the wallet read what it sends when, and gave `tools/observer` the views of a relay and a host. `KNOWN_LEAKS` in `observe.py` lists the questions that are expected to fail.
-The figures are calculated for 3,000 payments/s.
+The figures are calculated for 3,000 payments/s. The observer has run on this wallet only at up to 150 payments/s, where it has no delays.
 
 | Leak | Cause | Candidates | Possible fix |
 |---|---|--:|---|
@@ -21,7 +21,7 @@ And since time that has passed counts toward a delay, a script that runs `pay` a
 
 The observer found the payer's last payment among 32 in both trials of its first run, at 60 payments/s. A sync completed the paths of the account's states right after its mailbox read.
 It did so at any rate, because the test for a complete subtree looked for a node of 256 leaves at the index of one of 1,024. Every sync thus fetched another tile for each state and note.
-The test now checks the path's lowest nodes. A sync completes only the paths of notes, and `pay` only those of states.
+The test now checks the path's lowest nodes. A sync completes only the paths of notes, and `pay` only those of states. In five trials at 150 payments/s, the payer's sync then fetched no tile.
 
 ## Fixed: a relay paired `request --wait` with the payer
 
