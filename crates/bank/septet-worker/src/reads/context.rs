@@ -42,7 +42,7 @@ impl PathService {
 
 impl<E: Environment> Worker<E> {
     pub(super) async fn answer_context(&self, read: ContextRead) -> Result<ContextAnswer, ApiError> {
-        let view = self.wait_for_checkpoint(|checkpoint| checkpoint.anchor.note_count >= read.min_note_count).await?;
+        let view = self.wait_for_checkpoint(|checkpoint| read.is_satisfied_by(checkpoint)).await?;
         let checkpoint = view.get_checkpoint();
         let mut answer = ContextAnswer {
             certified_checkpoint: view.status.certified_checkpoint.clone(),
@@ -51,6 +51,7 @@ impl<E: Environment> Worker<E> {
             paths: Vec::new(),
         };
         match read.content {
+            ContextContent::Change { .. } => Ok(answer),
             ContextContent::Parameters { known_hash } => {
                 answer.parameters =
                     (known_hash != Some(checkpoint.parameters_hash)).then(|| view.status.parameters.clone());

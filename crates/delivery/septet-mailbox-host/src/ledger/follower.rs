@@ -17,6 +17,7 @@ use septet_api::{
     reads::{ContextAnswer, ContextContent, ContextRead, ReadRequest},
 };
 use septet_crypto::{BankId, MAX_FAULTY_BANKS};
+use septet_ledger::Checkpoint;
 use septet_mailbox::ContextResponse;
 use tokio::time::{sleep, sleep_until, timeout};
 
@@ -81,14 +82,15 @@ impl Ledger {
         Ok(())
     }
 
-    /// Waits for the bank's next anchor, and adopts its checkpoint unless another bank's has arrived by `hedge_delay`.
+    /// Waits for the bank's next anchor, freeze root or parameters, and adopts its checkpoint unless another bank's has arrived by `hedge_delay`.
     async fn update_view(&self, client: &ApiClient, hedge_delay: Duration) -> Result<()> {
         let known = self.get_view();
         let context = Some(ContextRead {
             min_note_count: known.as_ref().map_or(0, |view| view.edge.note_count + 1),
-            content: ContextContent::Parameters {
-                known_hash: known.as_ref().map(|view| view.get_checkpoint().parameters_hash),
-            },
+            content: known.as_ref().map_or(ContextContent::Parameters { known_hash: None }, |view| {
+                let Checkpoint { freeze_root, parameters_hash, .. } = *view.get_checkpoint();
+                ContextContent::Change { known_freeze_root: freeze_root, known_parameters_hash: parameters_hash }
+            }),
         });
         let answer = client.send_reads(&ReadRequest { context, tables: Vec::new() }).await?.context;
         let ContextAnswer { certified_checkpoint, .. } = answer.context("the answer has no checkpoint")?;

@@ -9,7 +9,7 @@ use axum::{
 };
 use septet_api::{
     WalletQuery, encode_response, endpoint,
-    reads::{ContextAnswer, ReadResponse},
+    reads::{ContextAnswer, ReadRequest, ReadResponse},
 };
 use septet_crypto::{
     FieldElement, FreezeChange, FreezeTree, NoteCommitment, NoteFrontier, TILE_HEIGHT, TILE_LEVEL_COUNT, TILE_WIDTH,
@@ -32,6 +32,8 @@ pub struct MockLedger {
     pub liar_count: usize,
     /// Whether the banks refuse all requests for tiles.
     pub withholds_tiles: bool,
+    /// How long the banks wait for the checkpoint that a context read asks for.
+    pub poll_timeout: Duration,
 }
 
 pub fn derive_leaf(seed: u64) -> NoteCommitment {
@@ -64,7 +66,8 @@ impl MockLedger {
             parameters_hash: parameters.compute_hash(),
         };
         let status = LedgerStatus { certified_checkpoint: certify_checkpoint(checkpoint), parameters };
-        Self { status, levels: Default::default(), frontier, freeze_tree, liar_count: 2, withholds_tiles: false }
+        let (levels, poll_timeout) = (Default::default(), Duration::from_millis(100));
+        Self { status, levels, frontier, freeze_tree, liar_count: 2, withholds_tiles: false, poll_timeout }
     }
 
     pub fn get_checkpoint(&self) -> Checkpoint {
@@ -128,10 +131,16 @@ impl MockLedger {
 
 pub fn create_bank_router(bank_index: usize, ledger: Arc<watch::Sender<MockLedger>>) -> Router {
     let answer_request = async move |State(ledger): State<Arc<watch::Sender<MockLedger>>>, request: Request| {
-        if request.uri().path() == endpoint::READS.path {
-            let _ = timeout(Duration::from_millis(100), ledger.subscribe().changed()).await;
+        let (head, body) = request.into_parts();
+        if head.uri.path() == endpoint::READS.path {
+            let body = axum::body::to_bytes(body, usize::MAX).await.map_err(|_| StatusCode::BAD_REQUEST)?;
+            let read = ReadRequest::from_bytes(&body).unwrap().context.unwrap();
+            let poll_timeout = ledger.borrow().poll_timeout;
+            let mut receiver = ledger.subscribe();
+            let _ =
+                timeout(poll_timeout, receiver.wait_for(|ledger| read.is_satisfied_by(&ledger.get_checkpoint()))).await;
         }
-        ledger.borrow().answer_request(bank_index, request.uri().path()).ok_or(StatusCode::NOT_FOUND)
+        ledger.borrow().answer_request(bank_index, head.uri.path()).ok_or(StatusCode::NOT_FOUND)
     };
     Router::new().fallback(answer_request).with_state(ledger)
 }

@@ -95,6 +95,19 @@ async fn serves_the_freeze_list_and_its_changes() {
     }
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn learns_of_a_freeze_without_a_new_note() {
+    let network = Network::start_with(&Handle::current(), None, |ledger| {
+        ledger.poll_timeout = std::time::Duration::from_hours(1);
+        ledger.append_block(0..1, &[]);
+    })
+    .await;
+    network.wait_for_context().await;
+    network.ledger.send_modify(|ledger| ledger.append_block(0..0, &list_freezes(0..1)));
+    let context = network.wait_for_context().await;
+    assert_eq!(network.client.fetch_freeze_view(&context, &derive_account(0), None).await.unwrap().gap, None);
+}
+
 /// During a run of lifts, each bank's list has changed again by the time a host asks for it, and so has each host's.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn serves_every_root_of_a_run_of_lifts() {

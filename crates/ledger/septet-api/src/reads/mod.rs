@@ -25,7 +25,7 @@ pub use share::{SHARE_COUNT, Share, combine_results, split_selection};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{DecodeError, Digest, FieldElement, FreezeRoot, encoding};
 use septet_ledger::view::{BucketKey, GetBucket, GetFreezeExcerpt, PublicParameters};
-use septet_ledger::{CertifiedCheckpoint, Sequence};
+use septet_ledger::{CertifiedCheckpoint, Checkpoint, Sequence};
 use std::ops::Range;
 
 const FORMAT_VERSION: u8 = 1;
@@ -68,6 +68,17 @@ pub struct ContextRead {
     pub content: ContextContent,
 }
 
+impl ContextRead {
+    /// Returns whether `checkpoint` ends the bank's wait.
+    pub fn is_satisfied_by(&self, checkpoint: &Checkpoint) -> bool {
+        let Checkpoint { anchor, freeze_root, parameters_hash, .. } = *checkpoint;
+        let unchanged =
+            ContextContent::Change { known_freeze_root: freeze_root, known_parameters_hash: parameters_hash };
+        anchor.note_count >= self.min_note_count
+            || matches!(self.content, ContextContent::Change { .. }) && self.content != unchanged
+    }
+}
+
 /// The second part of a [`ContextRead`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ContextContent {
@@ -76,6 +87,8 @@ pub enum ContextContent {
     /// The frontier, and the result of `share` in [`RecentPaths`] under the newest anchors. With `is_pinned`, the result
     /// is under exactly `min_note_count` notes, if the bank still has that table.
     Paths { share: Share, is_pinned: bool },
+    /// Nothing. The wait also ends at a checkpoint with another freeze root or other parameters, which need no new note.
+    Change { known_freeze_root: FreezeRoot, known_parameters_hash: Digest },
 }
 
 /// Asks for one result for each share.
