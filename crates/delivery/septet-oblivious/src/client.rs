@@ -182,6 +182,11 @@ impl ObliviousClient {
         self.options.hedge_delay + 2 * self.get_latency()
     }
 
+    /// Returns whether requests wait for the preferred relay's rate limit, so that a delay says nothing of a gateway.
+    pub fn is_rate_limited(&self) -> bool {
+        self.state.lock().relays.first().is_some_and(|relay| relay.pacer.is_active())
+    }
+
     /// Returns the traffic of this client and its clones.
     pub fn get_statistics(&self) -> Statistics {
         self.state.lock().statistics.clone()

@@ -1,9 +1,10 @@
 //! Which relay and which gateway each attempt of a request uses, and when the next attempt starts.
 //!
 //! A silent attempt does not show which of the two has failed. One schedule therefore covers both, and adds one attempt
-//! at a time.
+//! at a time. An attempt that a relay refuses for its rate limit is repeated at that relay's pace.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -25,6 +26,10 @@ const MAX_RELAYS_PER_GATEWAY: usize = 3;
 const RELAY_CONFIDENCE_TIME: Duration = Duration::from_secs(2);
 /// The round trips of the TCP and TLS handshakes, and of the first request.
 const CONNECTION_ROUND_TRIPS: u32 = 3;
+/// This many refusals of one request for a rate limit count as one failure, because the relay may refuse every request.
+const REFUSALS_PER_FAILURE: usize = 4;
+/// The evidence against a relay that is certainly at fault.
+const FAULT_SCORE: usize = 8;
 
 struct Attempt {
     relay: Arc<Relay>,
@@ -37,7 +42,12 @@ struct Attempt {
 impl Attempt {
     /// Returns whether the attempt has failed or stalled before it could reach the gateway.
     fn is_relay_at_fault(&self) -> bool {
-        self.failure.as_ref().map_or_else(|| !self.relay.is_connected(), RelayFailure::is_caused_by_relay)
+        let is_delayed = || !self.relay.is_connected() || self.relay.pacer.is_active();
+        self.failure.as_ref().map_or_else(is_delayed, RelayFailure::is_caused_by_relay)
+    }
+
+    fn has_met_rate_limit(&self) -> bool {
+        self.failure.as_ref().is_some_and(RelayFailure::is_rate_limit)
     }
 }
 
@@ -48,6 +58,8 @@ struct Schedule<'a> {
     /// Whether each destination has sent a response.
     has_answered: Vec<bool>,
     attempts: Vec<Attempt>,
+    /// After this time, a refusal for a rate limit is final.
+    deadline: Instant,
 }
 
 impl Schedule<'_> {
@@ -67,7 +79,9 @@ impl Schedule<'_> {
     fn score_relay(&self, relay: &Arc<Relay>) -> usize {
         let attempts = self.attempts.iter().filter(|attempt| Arc::ptr_eq(&attempt.relay, relay));
         let attempts = attempts.filter(|attempt| !self.has_answered[attempt.destination_index]);
-        let score: usize = attempts.map(|attempt| if attempt.is_relay_at_fault() { 8 } else { 1 }).sum();
+        let (refused, others): (Vec<_>, Vec<_>) = attempts.partition(|attempt| attempt.has_met_rate_limit());
+        let scores = others.into_iter().map(|attempt| if attempt.is_relay_at_fault() { FAULT_SCORE } else { 1 });
+        let score = scores.sum::<usize>() + refused.len() / REFUSALS_PER_FAILURE * FAULT_SCORE;
         score.saturating_sub(relay.has_delivered_within(RELAY_CONFIDENCE_TIME).into())
     }
 
@@ -78,9 +92,12 @@ impl Schedule<'_> {
         let first_index = self.client.request_options.relay_index.unwrap_or(0).checked_rem(relays.len())?;
         relays.rotate_left(first_index);
         let scores = Vec::from_iter((0..self.destinations.len()).map(|index| self.score_destination(index)));
+        let is_final = |attempt: &&Attempt| !attempt.has_met_rate_limit() || Instant::now() >= self.deadline;
         let routes = relays.iter().flat_map(|relay| {
             let relay_score = self.score_relay(relay);
-            let is_untried = |index| self.list_attempts(index).all(|attempt| !Arc::ptr_eq(&attempt.relay, relay));
+            let is_untried = move |index| {
+                self.list_attempts(index).filter(is_final).all(|attempt| !Arc::ptr_eq(&attempt.relay, relay))
+            };
             let scores = scores.iter().enumerate().filter(move |&(index, _)| is_untried(index));
             scores.filter_map(move |(index, score)| Some((relay_score + (*score)?, relay, index)))
         });
@@ -129,7 +146,8 @@ impl Schedule<'_> {
             let attempts = self.list_attempts(destination_index);
             attempts.filter_map(|attempt| Some((&attempt.relay.entry.name, attempt.failure.as_ref()?)))
         };
-        let causes = Vec::from_iter(failures().map(|(name, failure)| format!("relay {name}: {failure}"))).join("; ");
+        let causes = BTreeSet::from_iter(failures().map(|(name, failure)| format!("relay {name}: {failure}")));
+        let causes = Vec::from_iter(causes).join("; ");
         if failures().all(|(_, failure)| matches!(failure, RelayFailure::Exchange(ClientError::Connection(_)))) {
             ClientError::Connection(causes)
         } else {
@@ -139,6 +157,22 @@ impl Schedule<'_> {
 }
 
 impl ObliviousClient {
+    async fn send_paced_attempt(
+        &self,
+        relay: &Relay,
+        destination: &Destination,
+        request: &Request<Bytes>,
+    ) -> Result<Response<Bytes>, AttemptError> {
+        let send_time = relay.pacer.wait_for_turn().await;
+        let result = relay.send_request(self, destination, request).await;
+        match &result {
+            Ok(_) => relay.pacer.record_response(),
+            Err(AttemptError::Relay(failure)) if failure.is_rate_limit() => relay.pacer.record_refusal(send_time),
+            Err(_) => {}
+        }
+        result
+    }
+
     /// Sends `request` to one of `destinations` after another, until `accept_response` accepts a response.
     ///
     /// No relay can forge a response. The request must be idempotent, because it can arrive through several relays. On
@@ -150,7 +184,8 @@ impl ObliviousClient {
         accept_response: impl Fn(&Destination, Result<Response<Bytes>, ClientError>) -> Result<T, E>,
     ) -> Result<T, Vec<E>> {
         let has_answered = vec![false; destinations.len()];
-        let mut schedule = Schedule { client: self, destinations, has_answered, attempts: Vec::new() };
+        let deadline = Instant::now() + self.options.timeout;
+        let mut schedule = Schedule { client: self, destinations, has_answered, attempts: Vec::new(), deadline };
         let (mut calls, mut errors, mut hedge_count) = (FuturesUnordered::new(), Vec::new(), 0);
         let count_received_bytes =
             || self.request_options.received_size.as_ref().map_or(0, |size| size.load(Ordering::Relaxed));
@@ -160,7 +195,9 @@ impl ObliviousClient {
             if let Some(index) = is_attempt_due.then(|| schedule.add_attempt()).flatten() {
                 let Attempt { relay, destination_index, .. } = &schedule.attempts[index];
                 let (relay, destination) = (relay.clone(), &destinations[*destination_index]);
-                calls.push(async move { (index, is_hedge, relay.send_request(self, destination, request).await) });
+                calls.push(
+                    async move { (index, is_hedge, self.send_paced_attempt(&relay, destination, request).await) },
+                );
             }
             let (hedge_time, received_size) =
                 (Instant::now() + schedule.compute_hedge_delay(hedge_count), count_received_bytes());
@@ -193,7 +230,7 @@ impl ObliviousClient {
                     }
                 }
                 Err(AttemptError::Relay(failure)) => {
-                    if failure.is_caused_by_relay() {
+                    if failure.is_caused_by_relay() && !failure.is_rate_limit() {
                         self.demote_relay(&schedule.attempts[index].relay.entry.name);
                     }
                     schedule.attempts[index].failure = Some(failure);

@@ -16,6 +16,7 @@ mod gateway;
 mod health;
 mod key_file;
 pub mod message;
+mod pacing;
 mod refresh;
 mod refusal;
 mod relay;

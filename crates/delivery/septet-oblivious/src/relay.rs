@@ -27,6 +27,7 @@ use crate::{
     exchange::{create_timeout_error, to_absolute_request},
     get_time_ms,
     message::MAX_ENCAPSULATED_RESPONSE_BYTES,
+    pacing::Pacer,
     resources,
 };
 
@@ -40,6 +41,7 @@ const CONNECTION_TIMEOUT_DIVISOR: u32 = 4;
 
 pub(crate) struct Relay {
     pub entry: RelayEntry,
+    pub pacer: Pacer,
     /// An unusable URL or certificate makes only this relay fail.
     connection: Result<Connection, ClientError>,
     /// The relay's clock minus this machine's. With it, all clients of a relay change keys at the same instant.
@@ -56,6 +58,7 @@ impl Relay {
         let options = ClientOptions { allow_direct_connection: true, root_certificates, ..Default::default() };
         Self {
             entry: entry.clone(),
+            pacer: Pacer::default(),
             connection: Route::new(&entry.url, &options, dialer).map(|route| Connection::new(route.into())),
             clock_offset_ms: 0.into(),
             document_time: Default::default(),
@@ -238,11 +241,15 @@ pub(crate) enum AttemptError {
 }
 
 impl RelayFailure {
+    pub fn is_rate_limit(&self) -> bool {
+        matches!(self, Self::Refusal { status: StatusCode::TOO_MANY_REQUESTS, .. })
+    }
+
     /// Returns false if an honest relay reports the same of a gateway that is down or hung.
     pub fn is_caused_by_relay(&self) -> bool {
         match self {
             Self::Exchange(error) => !matches!(error, ClientError::Transport(_)),
-            Self::Refusal { status, .. } => *status == StatusCode::TOO_MANY_REQUESTS,
+            Self::Refusal { .. } => self.is_rate_limit(),
             Self::MissingKey(_) | Self::InvalidResponse(_) => false,
         }
     }

@@ -32,7 +32,7 @@ pub struct ClientLimits {
 impl Default for ClientLimits {
     fn default() -> Self {
         let [requests_per_second, burst_size, max_concurrent_requests, max_connections] =
-            [100, 1_000, 512, 256].map(|limit| NonZeroU32::new(limit).expect("no default is 0"));
+            [1_000, 10_000, 2_048, 256].map(|limit| NonZeroU32::new(limit).expect("no default is 0"));
         Self { requests_per_second, burst_size, max_concurrent_requests, max_connections, ipv6_prefix_length: 56 }
     }
 }

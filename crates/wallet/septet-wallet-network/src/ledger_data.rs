@@ -102,6 +102,8 @@ impl SharedNetwork {
     }
 
     /// Returns the first result of `ask_hosts` and `ask_banks`. The latter starts only if the hosts fail or stall.
+    ///
+    /// A wait for the relay's rate limit is no stall: the requests for the banks would count toward the same limit.
     pub(crate) async fn read_with_fallback<T, F: Future<Output = Result<T>>>(
         &self,
         allowance: Duration,
@@ -115,8 +117,16 @@ impl SharedNetwork {
         let is_outage = hosts.list_hosts().iter().all(is_suspected);
         let factor = if is_outage { SUSPECTED_FALLBACK_DELAY_FACTOR } else { FALLBACK_DELAY_FACTOR };
         let (mut ask_hosts, deadline) = (pin!(ask_hosts(hosts)), Instant::now() + self.get_timeout());
-        match timeout(relays.get_hedge_delay() * factor + allowance, &mut ask_hosts).await {
+        let mut was_delayed_by_limit = false;
+        let result = loop {
+            match timeout(relays.get_hedge_delay() * factor + allowance, &mut ask_hosts).await {
+                Err(_) if relays.is_rate_limited() => was_delayed_by_limit = true,
+                result => break result,
+            }
+        };
+        match result {
             Ok(Ok(result)) => Ok(result),
+            Ok(Err(error)) if was_delayed_by_limit && relays.is_rate_limited() => Err(error),
             Ok(Err(_)) => ask_banks.await,
             Err(_) => tokio::select! {
                 result = &mut ask_hosts => if result.is_ok() { result } else { ask_banks.await },

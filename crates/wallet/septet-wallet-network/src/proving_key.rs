@@ -71,7 +71,6 @@ async fn download_parts(
                         "no bank supplied the proving key; bank {bank}: {error}"
                     )));
                 }
-                // A relay limits the rate of each client.
                 delay = increase_repeat_delay(delay);
                 sleep(delay).await;
                 banks.rotate_left(1);

@@ -1,6 +1,6 @@
 //! What an honest relay passes on, and what it refuses.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::http::{Request, Response};
 use bytes::Bytes;
@@ -108,7 +108,8 @@ async fn limits_the_rate_of_an_address_over_all_its_connections() {
     let mut network = Network::start_on(&Handle::current(), &Handle::current(), limits).await;
     network.first_server = None;
     // Each of these responses costs the tokens of 64 seconds.
-    let client = network.create_client("second");
+    let options = RelayOptions { timeout: Duration::from_secs(5), ..RelayOptions::new(None).unwrap() };
+    let client = ObliviousClient::new(network.fetch_discovery().await, options);
     let error = loop {
         if let Err(error) = client.send_request(&WORKER, &create_get_request("/sized/1000000")).await {
             break error.to_string();
@@ -117,6 +118,23 @@ async fn limits_the_rate_of_an_address_over_all_its_connections() {
     assert!(error.contains("relay second: HTTP status 429: this address has exceeded the limit of 1 req"), "{error}");
     let (other_client, url) = network.create_http_client();
     assert_eq!(read_refusal(other_client.get(format!("{url}/v1/discovery"))).await, (429, "rate_limited".to_owned()));
+}
+
+#[tokio::test]
+async fn completes_every_request_of_a_client_that_exceeds_its_rate() {
+    let [requests_per_second, burst_size] = [100, 20].map(|limit: u32| limit.try_into().unwrap());
+    let limits = ClientLimits { requests_per_second, burst_size, ..ClientLimits::default() };
+    let mut network = Network::start_on(&Handle::current(), &Handle::current(), limits).await;
+    network.first_server = None;
+    let client = network.create_client("second");
+    let send_echoes = async |_| {
+        for _ in 0..10 {
+            assert_eq!(send_echo(&client, "a").await.unwrap(), "a");
+        }
+    };
+    futures::future::join_all((0..50).map(send_echoes)).await;
+    let request_count = client.get_statistics().sum_traffic("").request_count;
+    assert!(request_count < 1_000, "500 echoes took {request_count} requests");
 }
 
 #[tokio::test]
