@@ -119,7 +119,9 @@ impl MailboxClient {
     }
 
     async fn fetch_tile(&self, context: &Context, tile: GetTile) -> Result<PartialNoteTree, HostError> {
-        self.ask_hosts(&self.shuffle_hosts(), &tile, |nodes| tile.verify_response(context, &nodes)).await
+        let verify_nodes = |nodes: Vec<_>| tile.verify_response(context, &nodes);
+        let fetch_nodes = || async { self.ask_hosts(&self.shuffle_hosts(), &tile, verify_nodes).await };
+        self.tiles.acquire_cell(context, tile).get_or_try_init(fetch_nodes).await.cloned()
     }
 
     /// Returns the path of `commitment` at `position` under the anchor of `context`, with at most one request.

@@ -8,8 +8,9 @@
 mod delivery;
 mod ledger;
 mod owner;
+mod shared_tiles;
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use axum::http::{Request, Response, StatusCode, header::CONTENT_TYPE};
 use bytes::Bytes;
@@ -21,6 +22,7 @@ use septet_oblivious::{Destination, ObliviousClient, RequestOptions};
 
 pub use delivery::Delivery;
 pub use owner::OwnerSession;
+pub use shared_tiles::SharedTiles;
 
 /// The failure of a request to the hosts.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -60,12 +62,18 @@ impl HostError {
 #[derive(Clone)]
 pub struct MailboxClient {
     relays: ObliviousClient,
+    tiles: Arc<SharedTiles>,
 }
 
 impl MailboxClient {
     /// Creates a client that sends its requests through `relays`.
     pub fn new(relays: ObliviousClient) -> Self {
-        Self { relays }
+        Self { relays, tiles: Arc::default() }
+    }
+
+    /// Returns a client that shares its requests for tiles with the other clients that have `tiles`.
+    pub fn with_shared_tiles(self, tiles: Arc<SharedTiles>) -> Self {
+        Self { tiles, ..self }
     }
 
     /// Returns the two hosts of the address with `encryption_key`.

@@ -11,6 +11,7 @@ use parking_lot::{Mutex, MutexGuard};
 use septet_account::{Answer, Keys, Request, RestartCutoff};
 use septet_ledger::CommitteeChain;
 use septet_mailbox::FreezeView;
+use septet_mailbox_client::SharedTiles;
 use std::sync::Arc;
 
 pub(crate) struct WalletState {
@@ -18,6 +19,7 @@ pub(crate) struct WalletState {
     records: Mutex<Records>,
     saved_versions: Mutex<SavedVersions>,
     pub context_cache: ContextCache,
+    pub tiles: Arc<SharedTiles>,
     pub freeze_view: Mutex<Option<Arc<FreezeView>>>,
     /// Held while the freeze view is updated.
     pub freeze_lock: tokio::sync::Mutex<()>,
@@ -50,6 +52,7 @@ impl Network {
             records: records.into(),
             saved_versions: Mutex::default(),
             context_cache: ContextCache::default(),
+            tiles: Arc::default(),
             freeze_lock: Default::default(),
             outbox: Mutex::default(),
             output_queue: OutputQueue::default(),

@@ -111,6 +111,7 @@ impl Network {
     ) -> Result<u64> {
         let certificate = &committed.certificate;
         let ask_hosts = async |hosts: MailboxClient| {
+            let hosts = hosts.with_shared_tiles(self.state.tiles.clone());
             let commitment = list_outputs(&committed.operation)[leaf_index].commitment;
             let witness = hosts.find_witness(context, certificate, commitment, location, excluded_positions).await?;
             self.store_path(witness.path.position, &witness.nodes, context.get_checkpoint().anchor.note_count);

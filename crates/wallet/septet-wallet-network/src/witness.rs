@@ -95,8 +95,10 @@ impl Network {
     }
 
     /// Fetches the parts of a witness that depend on no note, which shows whether the ledger is reachable.
+    ///
+    /// It uses no earlier context, which could precede a freeze that the caller already knows of.
     pub async fn prefetch_witness(&self) -> Result<()> {
-        let context = self.wait_for_context(NoteCount::Secret(0), MAX_PROOF_CONTEXT_AGE).await?;
+        let context = self.wait_for_context(NoteCount::Secret(0), Duration::ZERO).await?;
         tokio::try_join!(self.shared.fetch_parameters(&context), self.update_freeze_view(&context)).map(drop)
     }
 
@@ -116,7 +118,9 @@ impl Network {
     async fn fetch_paths(&self, context: &Context, positions: &[u64]) -> Result<Vec<NotePath>> {
         let anchor = context.get_checkpoint().anchor;
         let known_nodes = Vec::from_iter(positions.iter().map(|&position| (position, self.get_path_nodes(position))));
-        let ask_hosts = async |hosts: MailboxClient| Ok(hosts.fetch_witnesses(context, &known_nodes).await?);
+        let ask_hosts = async |hosts: MailboxClient| {
+            Ok(hosts.with_shared_tiles(self.state.tiles.clone()).fetch_witnesses(context, &known_nodes).await?)
+        };
         let ask_banks = async {
             let compute_witness =
                 |(position, nodes): &(u64, PartialNoteTree)| context.compute_leaf_witness(nodes, *position);
