@@ -98,7 +98,8 @@ impl MailboxClient {
         self.relays.get_hedge_delay()
     }
 
-    fn is_suspected(&self, host: &str) -> bool {
+    /// Returns whether `host` has recently failed or stalled, and has not answered since.
+    pub fn is_suspected(&self, host: &str) -> bool {
         self.relays.is_suspected(&GatewayId::Host(host.to_owned()))
     }
 

@@ -16,7 +16,7 @@ use tokio::time::timeout;
 
 /// A submission waits for its notice for this many hedge delays at most. A new connection and one hedge fit that time.
 const NOTICE_TIMEOUT_FACTOR: u32 = 6;
-/// The proof takes longer than this wait for a notice's second host.
+/// How long a notice waits for its second host. On a fast device, the proof can end sooner.
 const NOTICE_STRAGGLER_DELAY: Duration = Duration::from_millis(100);
 /// The wallet remembers the payees of this many attempts. One account has at most 64 at a time.
 const MAX_RECENT_PAYMENTS: usize = 256;
@@ -91,7 +91,9 @@ impl Network {
             memo: notice.memo.as_str().to_owned(),
         });
         let mut delivery = hosts.prepare_delivery(&payee.encryption_key, &message, &mut rand::rng())?;
-        let write = hosts.deliver_message(&mut delivery, NOTICE_STRAGGLER_DELAY);
+        let has_suspected_host = delivery.pending_writes.iter().any(|(host, _)| hosts.is_suspected(host));
+        let straggler_delay = if has_suspected_host { Duration::ZERO } else { NOTICE_STRAGGLER_DELAY };
+        let write = hosts.deliver_message(&mut delivery, straggler_delay);
         let result = timeout(hosts.get_hedge_delay() * NOTICE_TIMEOUT_FACTOR, write).await;
         Ok(result
             .map_err(|_| NetworkError::from_unavailable("no host of the payee has stored the notice in time"))??)

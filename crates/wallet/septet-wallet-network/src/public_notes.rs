@@ -3,6 +3,7 @@
 use crate::lookups::convert_entry;
 use crate::reads::{Cohort, Notes, PublicRows};
 use crate::records::Key;
+use crate::witness::{MAX_READ_CONTEXT_AGE, NoteCount};
 use crate::{Banks, Mail, Network, NetworkError, Result};
 use septet_account::{Delivery, ImportedNote, ImportedNoteStatus, Input};
 use septet_api::reads::MAX_PUBLIC_ROWS;
@@ -12,6 +13,8 @@ use septet_ledger::{Anchor, NoteTag};
 use std::{ops::Range, time::Duration};
 
 const REGISTRATION_POLL_INTERVAL: Duration = Duration::from_millis(500);
+/// A search is recent while the ledger has gained at most this many notes since.
+const MAX_RECENT_NOTE_COUNT: u64 = 4_096;
 
 impl Network {
     /// Returns the account's registration note, once [`Self::find_public_notes`] has found it.
@@ -60,18 +63,33 @@ impl Network {
         }
     }
 
+    /// Returns the anchor at which a search from position `start` ends, and its frontier.
+    ///
+    /// The banks' anchor costs up to six requests, and covers the last few blocks, which the hosts' may lack. A wallet
+    /// that has searched recently, or has yet to find its registration, may be waiting for a note of those blocks.
+    async fn select_anchor(&self, banks: &Banks, start: u64) -> Result<(Anchor, PartialNoteTree)> {
+        if self.get_registration().is_some() {
+            let context = self.wait_for_context(NoteCount::Secret(0), MAX_READ_CONTEXT_AGE).await?;
+            let anchor = context.get_checkpoint().anchor;
+            if anchor.note_count > start + MAX_RECENT_NOTE_COUNT {
+                return Ok((anchor, context.get_frontier().clone()));
+            }
+        }
+        self.fetch_horizon(banks).await.map(|horizon| (horizon.anchor, horizon.nodes))
+    }
+
     /// Returns the registration and the deposits from position `start` on, and the end of the search.
     async fn read_public_notes(&self, start: u64) -> Result<(Vec<Delivery>, u64)> {
         let (banks, keys) = (self.shared.create_bank_session(), &self.state.keys);
-        let horizon = self.fetch_horizon(&banks).await?;
-        let (anchor, tag) = (&horizon.anchor, NoteTag(derive_account_tag(&keys.get_address().account_id)));
+        let (anchor, frontier) = self.select_anchor(&banks, start).await?;
+        let (anchor, tag) = (&anchor, NoteTag(derive_account_tag(&keys.get_address().account_id)));
         if start >= anchor.note_count {
             return Ok((Vec::new(), start));
         }
         let mut cohort: Cohort = self.lock_records().get_value(&Key::Cohort).unwrap_or_default();
         cohort.update_size(&banks, anchor.note_count).await?;
         self.lock_records().set_value(Key::Cohort, &cohort);
-        let notes = banks.read_cohort(&cohort, &tag, start, anchor, &horizon.nodes).await?;
+        let notes = banks.read_cohort(&cohort, &tag, start, anchor, &frontier).await?;
         let mut deposits = Vec::new();
         for entry in &notes.entries {
             let Some(note) = keys.read_public_note(&entry.output) else { continue };

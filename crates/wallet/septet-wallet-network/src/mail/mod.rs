@@ -24,7 +24,7 @@ const FORMER_HOST_TIME_MS: u64 = 3 * 86_400_000;
 /// After the first host's answer, the others get this many hedge delays. The first may have lied.
 const STRAGGLER_DELAY_FACTOR: u32 = 12;
 /// The same, if the others have failed recently.
-const SUSPECTED_STRAGGLER_DELAY_FACTOR: u32 = 2;
+const SUSPECTED_STRAGGLER_DELAY_FACTOR: u32 = 1;
 /// The time that hosts get for a large page before the banks are asked too.
 const PAGE_ALLOWANCE: Duration = Duration::from_secs(2);
 /// A wallet without a working host decrypts the outputs that it has not seen, if there are at most this many.
