@@ -62,6 +62,10 @@ T = TypeVar("T")
 R = TypeVar("R")
 
 
+class CommandError(Exception):
+    """A `septet` command has failed."""
+
+
 def report_progress(message: str) -> None:
     print(f"{time.monotonic() - START_TIME_S:5.0f} s: {message}", file=sys.stderr, flush=True)
 
@@ -71,12 +75,16 @@ def map_concurrently(function: Callable[[T], R], items: Iterable[T]) -> list[R]:
         return list(executor.map(function, items))
 
 
-def wait_until(description: str, predicate: Callable[[], object], timeout_s: float = 600) -> None:
+def wait_until(description: str, predicate: Callable[[], object], timeout_s: float = 300) -> None:
     deadline_s = time.monotonic() + timeout_s
     while time.monotonic() < deadline_s:
-        with contextlib.suppress(OSError):
+        try:
             if predicate():
-                return report_progress(description)
+                return
+        except CommandError as error:
+            report_progress(str(error))
+        except OSError:
+            pass
         time.sleep(0.2)
     raise TimeoutError(f"the condition '{description}' did not hold within {timeout_s} s")
 
@@ -99,7 +107,7 @@ def run_septet(cores: list[int], *arguments: str) -> Any:
         command, stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=600, check=False
     )
     if process.returncode != 0:
-        raise RuntimeError(f"septet {arguments} exited with {process.returncode}: {process.stderr.strip()}")
+        raise CommandError(f"septet {arguments} exited with {process.returncode}: {process.stderr.strip()}")
     return json.loads(process.stdout)
 
 
@@ -247,9 +255,13 @@ def create_wallet(cores: list[int], name: str) -> None:
         )
     if name != "shop":
         shutil.copy("shop/proving-key.bin", name)
-    run_septet(cores, "wallet", "--wallet", name, "register")
-    while float(run_septet(cores, "wallet", "--wallet", name, "sync")["balance"]["available"]) == 0 and is_payer:
-        time.sleep(0.5)
+
+    def has_expected_balance() -> bool:
+        result = run_septet(cores, "wallet", "--wallet", name, "sync")
+        return float(result["balance"]["available"]) > 0 or not is_payer
+
+    wait_until(f"{name} is registered", lambda: run_septet(cores, "wallet", "--wallet", name, "register"))
+    wait_until(f"{name} has its balance", has_expected_balance)
 
 
 def measure_syncs(devices: list[Device], payees: list[str]) -> dict[str, Any]:
@@ -319,6 +331,7 @@ def main() -> None:
         cores, device_cores = device_cores[:core_count], device_cores[core_count:]
         end_times_s = {f"payer-{index}-{number}": 0.0 for number in range(payer_count)}
         devices.append(Device(cores, round_trip_ms, ledger.create_link(round_trip_ms), end_times_s, arguments.trace))
+    report_progress("the ledger is busy")
     payees = [f"payee-{index}" for index in range(PAYEE_COUNT)]
     create_wallet(all_cores, "shop")
     payers = [name for device in devices for name in device.end_times_s]

@@ -111,7 +111,7 @@ mod tests {
     fn pads_a_response_to_at_least_min_size() {
         let response = Response::new(Bytes::from("a"));
         let sizes = [0, 4_097, usize::MAX].map(|min_size| encode_response(&response, min_size).unwrap().len());
-        assert_eq!(sizes, [4 << 10, 16 << 10, 1 << 20]);
+        assert_eq!(sizes, [4 << 10, 16 << 10, 8 << 20]);
     }
 
     #[test]

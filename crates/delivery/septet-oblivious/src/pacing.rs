@@ -7,9 +7,11 @@ use tokio::time::{Instant, sleep_until};
 
 /// The interval between two requests after the first refusal, and its upper bound.
 const INTERVALS: [Duration; 2] = [Duration::from_millis(1), Duration::from_secs(1)];
-/// A refusal doubles the interval, and a response removes this part of it. About one request in 45 is thus refused.
-const RECOVERY_DIVISOR: u32 = 64;
-/// The pacing ends this long after the last refusal.
+/// A refusal doubles the interval, and a response removes at most this fraction of it.
+const MAX_RECOVERY_FRACTION: f64 = 1.0 / 64.0;
+/// The rate grows by at most the factor e in this time, so that it changes little before a refusal can arrive.
+const RECOVERY_TIME: Duration = Duration::from_secs(1);
+/// The pacing ends once no request has been refused or delayed for this long.
 const PACING_TIME: Duration = Duration::from_secs(3);
 /// A timer can fire this much too late, for which the following requests make up.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
@@ -18,6 +20,8 @@ const TIMER_RESOLUTION: Duration = Duration::from_millis(2);
 struct Limit {
     interval: Duration,
     refusal_time: Instant,
+    /// When a request was last refused or delayed.
+    delay_time: Instant,
 }
 
 #[derive(Default)]
@@ -29,7 +33,7 @@ pub(crate) struct Pacer {
 
 impl Pacer {
     fn get_interval(&self) -> Option<Duration> {
-        self.limit.lock().filter(|limit| limit.refusal_time.elapsed() < PACING_TIME).map(|limit| limit.interval)
+        self.limit.lock().filter(|limit| limit.delay_time.elapsed() < PACING_TIME).map(|limit| limit.interval)
     }
 
     pub fn is_active(&self) -> bool {
@@ -42,6 +46,9 @@ impl Pacer {
             let mut send_time = self.send_time.lock().await;
             let due_time = send_time.zip(self.get_interval()).map(|(time, interval)| time + interval);
             let due_time = due_time.filter(|time| time.elapsed() < TIMER_RESOLUTION).unwrap_or_else(Instant::now);
+            if let Some(limit) = self.limit.lock().as_mut().filter(|_| due_time > Instant::now()) {
+                limit.delay_time = due_time;
+            }
             sleep_until(due_time).await;
             *send_time = Some(due_time);
         }
@@ -53,13 +60,14 @@ impl Pacer {
         let interval = (2 * self.get_interval().unwrap_or_default()).clamp(INTERVALS[0], INTERVALS[1]);
         let limit = &mut *self.limit.lock();
         if limit.is_none_or(|limit| limit.refusal_time <= send_time) {
-            *limit = Some(Limit { interval, refusal_time: Instant::now() });
+            *limit = Some(Limit { interval, refusal_time: Instant::now(), delay_time: Instant::now() });
         }
     }
 
     pub fn record_response(&self) {
         if let Some(limit) = &mut *self.limit.lock() {
-            limit.interval -= limit.interval / RECOVERY_DIVISOR;
+            let fraction = limit.interval.div_duration_f64(RECOVERY_TIME).min(MAX_RECOVERY_FRACTION);
+            limit.interval = limit.interval.mul_f64(1.0 - fraction);
         }
     }
 }
@@ -97,7 +105,6 @@ mod tests {
             };
             futures::future::join_all((0..200).map(send_requests)).await;
             let (refusal_count, duration) = (*refusal_count.lock(), start.elapsed());
-            println!("{rate_per_s}/s: {refusal_count} refusals in {duration:?}");
             assert!(refusal_count < 2_000 && duration < 12_500 * cost, "{refusal_count} refusals in {duration:?}");
         }
     }
