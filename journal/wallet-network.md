@@ -74,9 +74,6 @@ That test found three mistakes. A download of the proving key gave up at a relay
 
 - Nothing is measured against the latency targets, on a slow link, or at full size. No test has a committee change, a restart, a new directory or a bank that lies about a proving key.
 - The lookup of a state starts at the registration unless an earlier lookup has covered it. The core knows a later bound, the position of the previous state.
-- A relay allows an address 100 requests a second by default. A payment takes about ten, and a shop locates each sale with at least one, so a payroll or a large shop needs a higher limit.
-- **A client at that limit multiplies its requests.** A refusal with status 429 moves the request to the next relay, host and then the banks without a pause. A batch of 1,000 payments completed, but
-  sent 34,000 requests, of which 12,000 were reads at banks. The client should pace itself after such a refusal, and should not count it as a failure of the hosts.
 - A host that starts while the freeze list changes in every block gets no first copy until that pauses.
 - The witness has no hold leaf, because no order creates one yet.
 - `Statistics` does not count direct connections to banks.

@@ -75,7 +75,7 @@ pub async fn freeze_payer(devnet: &Devnet, payer: &Wallet, payee: &Wallet) -> Re
     let request = OrderRequest::new_sample(OrderKind::Freeze, "demo-2", [payer.get_address().account_id]);
     let order_id = propose_order(devnet, &request, QUORUM).await?;
     let cutoff = wait_for_commit(devnet, order_id).await?.order.sequence.context("the freeze has no cutoff")?;
-    // A wallet that has yet to see the freeze submits a payment, which the banks refuse and which stays pending.
+    // A console can report the freeze a few round trips before the hosts do. A payment in that time stays pending.
     sync_until(payer, |status| status.is_frozen).await?;
     match payer.pay(request_payment(payee).await?).await {
         Err(error @ WalletError::Frozen) => Ok(((), vec![format!("from sequence number {cutoff}: {error}")])),
