@@ -1,6 +1,5 @@
 //! Everyday use, and recovery from the seed.
 
-use crate::common::TIMEOUT;
 use crate::gateway::{Exchange, HostBehavior};
 use crate::network::{HOME_BANK, Network};
 use crate::traffic::create_output;
@@ -12,7 +11,7 @@ use septet_console::model::OfficerRole;
 use septet_crypto::{Address, Amount};
 use septet_ledger::OutputNote;
 use septet_wallet::{FeedEvent, HistoryEntry, Instruction, Memo, PaymentId};
-use std::{fs, time::Duration};
+use std::fs;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pays_withdraws_and_proves_a_payment() {
