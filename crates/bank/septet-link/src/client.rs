@@ -358,8 +358,13 @@ impl Session {
     }
 
     /// Counts `fragment` for its call, and for the later calls of its priority, which wait behind it.
+    ///
+    /// A fragment of no pending call counts for none, because a faulty server can send any number of those.
     fn record_fragment(&self, fragment: &Fragment) {
         let calls = self.calls.lock();
+        if calls.by_id.get(&fragment.call_id).is_none_or(|call| call.priority != fragment.priority) {
+            return;
+        }
         for (call_id, call) in calls.by_id.range(fragment.call_id..) {
             if call.priority == fragment.priority {
                 call.observers.iter().for_each(|item| item.add_fragment(fragment, *call_id == fragment.call_id));

@@ -120,7 +120,7 @@ mod tests {
 
     use super::*;
     use crate::{
-        Client, Priority,
+        Client, EncodedRequest, LinkError, Priority,
         frame::MAX_RECORD_SIZE,
         handshake::{create_handshake, format_namespace},
     };
@@ -199,6 +199,42 @@ mod tests {
             }
             (context.current().duration_since(end_time).unwrap(), max_count)
         })
+    }
+
+    #[test]
+    fn times_out_while_a_server_sends_responses_to_no_call() {
+        const TIMEOUT: Duration = Duration::from_secs(1);
+        deterministic::Runner::timed(60 * TIMEOUT).start(|context| async move {
+            let (key, address) = (SigningKey::from_seed(&[0; 32]), ([127, 0, 0, 1], 3000).into());
+            let (mut listener, client_key) = (context.bind(address).await.unwrap(), SigningKey::from_seed(&[1; 32]));
+            let client =
+                Client::<MockProtocol>::new(context.child("client"), client_key, address, key.get_public_key());
+            let (_, sink, stream) = listener.accept().await.unwrap();
+            let (namespace, is_allowed) = (format_namespace::<MockProtocol>(), |_| async { true });
+            let handshake = create_handshake(&key);
+            let connection =
+                handshake.listen(context.child("server"), &namespace, MAX_RECORD_SIZE, is_allowed, stream, sink);
+            let (_, mut sender, _receiver) = connection.await.unwrap();
+            let (priority, payload) = (Priority::Normal, vec![0; 4_096].into());
+            let response = Message { kind: MessageKind::Payload, priority, call_id: 0, payload };
+            let request = EncodedRequest::new(&()).unwrap().with_priority(priority);
+            let make_calls = async {
+                // The first response ends call 0.
+                let _ = client.call_encoded(request.clone(), TIMEOUT).await;
+                client.call_encoded(request, TIMEOUT).await
+            };
+            let repeat_response = async {
+                loop {
+                    context.sleep(TIMEOUT / 10).await;
+                    sender.send_many([response.encode_record(0..4_096)]).await.unwrap();
+                }
+            };
+            tokio::select! {
+                biased;
+                result = make_calls => assert_eq!(result, Err(LinkError::Timeout(TIMEOUT))),
+                () = repeat_response => {}
+            }
+        });
     }
 
     #[test]

@@ -51,6 +51,8 @@ struct Attempt<Source, Fut> {
     progress: TransferProgress,
     /// The counts at the previous tick.
     counts: ByteCounts,
+    /// The tick by which it must end, which is twice the estimate with which it first displaced another attempt.
+    due_tick: Option<u64>,
 }
 
 /// Returns the first value that `start_attempt` yields for one of `sources`, or `None` if it fails for all.
@@ -87,7 +89,7 @@ pub async fn find_first_success_with_retries<
         if must_start && let Some(source) = waiting.pop_front() {
             let progress = TransferProgress::default();
             let future = Box::pin(start_attempt(source.clone(), progress.clone()));
-            running.push(Attempt { source, future, progress, counts: ByteCounts::default() });
+            running.push(Attempt { source, future, progress, counts: ByteCounts::default(), due_tick: None });
             silent_tick_count = 0;
         }
         if running.is_empty() {
@@ -108,7 +110,7 @@ pub async fn find_first_success_with_retries<
                 if retry_tick_count.is_some_and(|count| tick_count.is_multiple_of(count)) {
                     waiting.extend(failed.drain(..));
                 }
-                must_start = match cancel_slower_attempts(&mut running, &mut waiting) {
+                must_start = match cancel_slower_attempts(&mut running, &mut waiting, tick_count) {
                     None => {
                         silent_tick_count += 1;
                         silent_tick_count >> (running.len() + 1).saturating_sub(PROMPT_ATTEMPT_COUNT).min(8) > 0
@@ -139,25 +141,29 @@ async fn wait_for_any<Source, Fut: Future>(attempts: &mut Vec<Attempt<Source, Fu
 
 /// Of the `running` attempts that have moved own bytes since the previous tick, keeps the one that will end first.
 ///
-/// Returns the number of ticks until then, which is `u64::MAX` for one that waits its turn, or `None` if all are silent.
+/// Returns the number of ticks until then, or `None` if all are silent. That number is `u64::MAX` for an attempt that
+/// waits its turn, and for an overdue one, whose source could otherwise win every comparison with a short burst.
 fn cancel_slower_attempts<Source: Clone, Fut>(
     running: &mut Vec<Attempt<Source, Fut>>,
     waiting: &mut VecDeque<Source>,
+    tick_count: u64,
 ) -> Option<u64> {
     let estimate_tick_count = |attempt: &mut Attempt<Source, Fut>| {
         let counts = attempt.progress.get_counts();
         let previous = std::mem::replace(&mut attempt.counts, counts);
-        (counts.total > previous.total)
-            .then(|| counts.remaining.checked_div(counts.own - previous.own).unwrap_or(u64::MAX))
+        let is_overdue = attempt.due_tick.is_some_and(|due_tick| tick_count > due_tick);
+        let estimate = counts.remaining.checked_div(counts.own - previous.own).filter(|_| !is_overdue);
+        (counts.total > previous.total).then_some(estimate.unwrap_or(u64::MAX))
     };
     let estimates = Vec::from_iter(running.iter_mut().map(estimate_tick_count));
     let best_estimate = *estimates.iter().flatten().min()?;
-    let best_index = estimates.iter().position(|estimate| *estimate == Some(best_estimate));
-    for (index, estimate) in estimates.into_iter().enumerate().rev() {
-        if Some(index) != best_index && estimate.is_some_and(|estimate| estimate < u64::MAX) {
-            waiting.push_back(running.remove(index).source);
-        }
+    let best_index = estimates.iter().position(|estimate| *estimate == Some(best_estimate))?;
+    let is_slower = |&index: &usize| index != best_index && estimates[index].is_some_and(|count| count < u64::MAX);
+    let slower_indexes = Vec::from_iter((0..running.len()).filter(is_slower));
+    if !slower_indexes.is_empty() {
+        running[best_index].due_tick.get_or_insert(tick_count + 2 * (best_estimate + 1));
     }
+    waiting.extend(slower_indexes.into_iter().rev().map(|index| running.remove(index).source));
     Some(best_estimate)
 }
 
@@ -211,6 +217,37 @@ mod tests {
             let (_, duration_s) = simulate_download(&[faulty_source, faulty_source, (30, 64 << 10, true)]);
             assert!(duration_s < 3.0, "{duration_s} s with {faulty_source:?}");
         }
+    }
+
+    /// The faulty source sends a quarter of its remaining bytes in the delay of each comparison, and little otherwise.
+    #[test]
+    fn replaces_a_source_that_is_fast_only_during_comparisons() {
+        deterministic::Runner::timed(Duration::from_secs(3_600)).start(|clock| async move {
+            let (honest_start_time, start_time) = (Cell::new(None), clock.current());
+            let download = async |is_faulty: bool, progress: TransferProgress| {
+                if !is_faulty {
+                    honest_start_time.set(Some(clock.current()));
+                }
+                let mut remaining_size = SIZE;
+                while remaining_size > 0 {
+                    clock.sleep(STEP).await;
+                    let size = if !is_faulty {
+                        SIZE / 200
+                    } else if honest_start_time.take().is_some() {
+                        remaining_size / 4
+                    } else {
+                        100
+                    };
+                    remaining_size = remaining_size.saturating_sub(size);
+                    let fragment = Fragment { priority: Priority::CatchUp, call_id: 0, size, remaining_size };
+                    progress.add_fragment(&fragment, true);
+                }
+                Some(())
+            };
+            find_first_success([true, false], download, || clock.sleep(DELAY)).await.unwrap();
+            let duration = clock.current().duration_since(start_time).unwrap();
+            assert!(duration < Duration::from_secs(10), "{duration:?} for a download of 2 s");
+        });
     }
 
     #[test]

@@ -1,6 +1,10 @@
 //! The outgoing queues of one connection.
 
-use std::{collections::VecDeque, sync::Arc, time::SystemTime};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+    time::SystemTime,
+};
 
 use commonware_runtime::{Clock, IoBufs};
 use parking_lot::Mutex;
@@ -46,9 +50,47 @@ struct QueuedMessage {
     reservation: OwnedSemaphorePermit,
 }
 
+/// A first-in, first-out queue with an index by call id, because a peer can cancel thousands of calls per second.
+#[derive(Default)]
+struct MessageQueue {
+    by_sequence: BTreeMap<u64, QueuedMessage>,
+    /// The call id and the sequence number of each message except notifications. A faulty peer can repeat a call id.
+    call_index: BTreeSet<(u64, u64)>,
+}
+
+impl MessageQueue {
+    fn is_empty(&self) -> bool {
+        self.by_sequence.is_empty()
+    }
+
+    fn push_message(&mut self, queued: QueuedMessage) {
+        let sequence = self.by_sequence.last_key_value().map_or(0, |(sequence, _)| sequence + 1);
+        if queued.message.kind != MessageKind::Notification {
+            self.call_index.insert((queued.message.call_id, sequence));
+        }
+        self.by_sequence.insert(sequence, queued);
+    }
+
+    fn get_first_mut(&mut self) -> Option<&mut QueuedMessage> {
+        self.by_sequence.values_mut().next()
+    }
+
+    fn remove_first(&mut self) {
+        if let Some((sequence, queued)) = self.by_sequence.pop_first() {
+            self.call_index.remove(&(queued.message.call_id, sequence));
+        }
+    }
+
+    fn remove_call(&mut self, call_id: u64) -> Option<QueuedMessage> {
+        let key @ (_, sequence) = *self.call_index.range((call_id, 0)..=(call_id, u64::MAX)).next()?;
+        self.call_index.remove(&key);
+        self.by_sequence.remove(&sequence)
+    }
+}
+
 /// The messages of one priority that do not bypass it, and the bytes of that priority that the peer has sent.
 struct Lane {
-    queue: VecDeque<QueuedMessage>,
+    queue: MessageQueue,
     window: Option<Window>,
     received_count: u64,
     acknowledged_count: u64,
@@ -86,7 +128,7 @@ pub(crate) struct Outbox {
 impl Default for Outbox {
     fn default() -> Self {
         let lanes = Priority::ALL.map(|priority| Lane {
-            queue: VecDeque::new(),
+            queue: MessageQueue::default(),
             window: priority.create_window(),
             received_count: 0,
             acknowledged_count: 0,
@@ -101,8 +143,12 @@ impl Outbox {
         let (priority, size) = (message.priority, message.payload.len());
         let queues = &mut *self.queues.lock();
         let is_immediate = size <= MAX_FRAGMENT_SIZE && !is_flow_controlled(priority, size);
-        let queue = if is_immediate { &mut queues.immediate } else { &mut queues.lanes[priority as usize].queue };
-        queue.push_back(QueuedMessage { message, offset: 0, reservation });
+        let queued = QueuedMessage { message, offset: 0, reservation };
+        if is_immediate {
+            queues.immediate.push_back(queued);
+        } else {
+            queues.lanes[priority as usize].queue.push_message(queued);
+        }
         self.changed.notify_one();
     }
 
@@ -111,14 +157,11 @@ impl Outbox {
     /// If it has been written in part, the peer is told to discard that part.
     pub fn remove_message(&self, priority: Priority, call_id: u64) -> bool {
         let queues = &mut *self.queues.lock();
-        let queue = &mut queues.lanes[priority as usize].queue;
-        let has_id = |queued: &QueuedMessage| {
-            queued.message.call_id == call_id && queued.message.kind != MessageKind::Notification
-        };
-        let Some(queued) = queue.iter().position(has_id).and_then(|index| queue.remove(index)) else { return false };
+        let Some(queued) = queues.lanes[priority as usize].queue.remove_call(call_id) else { return false };
         if queued.offset > 0 {
             let message = Message::create_empty(MessageKind::Cancellation, priority, call_id);
-            queues.immediate.push_back(QueuedMessage { message, offset: 0, reservation: queued.reservation });
+            // It must precede the next fragment of its lane. Each write leaves at most one partial message per lane.
+            queues.immediate.push_front(QueuedMessage { message, offset: 0, reservation: queued.reservation });
             self.changed.notify_one();
         }
         true
@@ -176,13 +219,11 @@ impl Outbox {
             byte_count += message.payload.len() + MESSAGE_OVERHEAD;
             write.records.push(message.encode_record(0..message.payload.len()));
         }
-        // A cancellation must precede the next fragment of its lane.
-        let has_cancellation = queues.immediate.iter().any(|queued| queued.message.kind == MessageKind::Cancellation);
-        for lane in queues.lanes.iter_mut().filter(|lane| lane.window.is_none() || !has_cancellation) {
+        for lane in &mut queues.lanes {
             let mut byte_count = 0;
             while byte_count < WRITE_QUANTUM
                 && let Some(max_size) = lane.get_fragment_size()
-                && let Some(QueuedMessage { message, offset, .. }) = lane.queue.front_mut()
+                && let Some(QueuedMessage { message, offset, .. }) = lane.queue.get_first_mut()
             {
                 let size = max_size.min(message.payload.len() - *offset);
                 write.records.push(message.encode_record(*offset..*offset + size));
@@ -195,10 +236,54 @@ impl Outbox {
                     write.fragments.push(Fragment { priority, call_id, size, remaining_size });
                 }
                 if remaining_size == 0 {
-                    lane.queue.pop_front();
+                    lane.queue.remove_first();
                 }
             }
         }
         write
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::{Runner as _, deterministic};
+
+    use super::*;
+    use crate::frame::Reassembler;
+
+    #[test]
+    fn cancels_partial_and_queued_messages_and_keeps_the_order_of_the_others() {
+        const SIZE: usize = 3 * MAX_FRAGMENT_SIZE;
+        deterministic::Runner::default().start(|clock| async move {
+            let (outbox, budget) = (Outbox::default(), ByteBudget::new(usize::from(u16::MAX) << 10));
+            let push_message = |priority, call_id, size| {
+                let message = Message { kind: MessageKind::Payload, priority, call_id, payload: vec![0; size].into() };
+                outbox.push(message, budget.try_reserve(size).unwrap());
+            };
+            [1, 5, 3, 3, 2].into_iter().for_each(|call_id| push_message(Priority::Normal, call_id, SIZE));
+            let mut reassembler = Reassembler::new(SIZE, ByteBudget::new(2 * SIZE));
+            let (mut byte_count, mut messages) = (0, Vec::new());
+            let mut transfer_write = || {
+                let Write { records, fragments } = outbox.take_write(&clock);
+                let has_records = !records.is_empty();
+                for record in records {
+                    let message = reassembler.push_record(record.coalesce().into()).unwrap().message;
+                    let normal_message = message.filter(|message| message.priority == Priority::Normal);
+                    messages.extend(normal_message.map(|message| (message.kind, message.call_id)));
+                }
+                byte_count += fragments.iter().map(|fragment| fragment.size as u64).sum::<u64>();
+                outbox.acknowledge_bytes(Priority::Normal, byte_count, clock.current());
+                has_records
+            };
+            transfer_write();
+            // These fill more than one write, and the cancellation must not wait behind them.
+            (0..2 * WRITE_QUANTUM / MESSAGE_OVERHEAD).for_each(|_| push_message(Priority::Urgent, 0, 0));
+            let results = [1, 1, 3, 4].map(|call_id| outbox.remove_message(Priority::Normal, call_id));
+            assert_eq!(results, [true, false, true, false]);
+            while transfer_write() {}
+            let payloads = [5, 3, 2].map(|call_id| (MessageKind::Payload, call_id));
+            assert_eq!(messages, [&[(MessageKind::Cancellation, 1)], &payloads[..]].concat());
+            assert!(outbox.queues.lock().lanes.iter().all(|lane| lane.queue.call_index.is_empty()));
+        });
     }
 }

@@ -48,7 +48,8 @@ pub(crate) struct Window {
     peak_usage: usize,
     /// The time and the number of the consecutive rounds above the target.
     late_rounds: Option<(SystemTime, u32)>,
-    rebase_time: SystemTime,
+    /// The time and the result of the last rebase. For [`MIN_REBASE_INTERVAL`], the minimum can rise only to that result.
+    last_rebase: Option<(SystemTime, Duration)>,
 }
 
 impl Window {
@@ -65,7 +66,7 @@ impl Window {
             round_trip: Duration::MAX,
             peak_usage: 0,
             late_rounds: None,
-            rebase_time: SystemTime::UNIX_EPOCH,
+            last_rebase: None,
         }
     }
 
@@ -111,12 +112,11 @@ impl Window {
         let is_late = self.round_trip > self.min_round_trip + self.target_delay;
         let (start_time, round_count) = self.late_rounds.take().unwrap_or((now, 0));
         let has_elapsed = |time: SystemTime, duration| !(time..time + duration).contains(&now);
-        if is_late
-            && round_count >= MAX_LATE_ROUND_COUNT
-            && has_elapsed(start_time, self.rebase_delay)
-            && has_elapsed(self.rebase_time, MIN_REBASE_INTERVAL)
-        {
-            (self.min_round_trip, self.rebase_time) = (self.round_trip, now);
+        if is_late && round_count >= MAX_LATE_ROUND_COUNT && has_elapsed(start_time, self.rebase_delay) {
+            let recent_rebase = self.last_rebase.filter(|&(time, _)| !has_elapsed(time, MIN_REBASE_INTERVAL));
+            let (time, max_round_trip) = recent_rebase.unwrap_or((now, self.round_trip));
+            self.last_rebase = Some((time, max_round_trip));
+            self.min_round_trip = self.round_trip.min(max_round_trip);
         } else if is_late {
             self.late_rounds = Some((start_time, round_count.saturating_add(1)));
         }
@@ -156,7 +156,7 @@ mod tests {
     ///
     /// Returns each window's share of the capacity, and the longest queueing delay in ms, during the second half.
     fn simulate_link(priorities: &[Priority], bytes_per_ms: u64, get_delay_ms: fn(u64) -> u64) -> (Vec<f64>, u64) {
-        let to_time = |time_ms| SystemTime::UNIX_EPOCH + MIN_REBASE_INTERVAL + Duration::from_millis(time_ms);
+        let to_time = |time_ms| SystemTime::UNIX_EPOCH + Duration::from_millis(time_ms);
         let mut windows = Vec::from_iter(priorities.iter().filter_map(|priority| priority.create_window()));
         let (mut in_flight, mut queue_end) = (VecDeque::<(u64, usize, u64)>::new(), 0);
         let (mut shares, mut max_delay_ms) = (vec![0.0; windows.len()], 0);
@@ -201,6 +201,13 @@ mod tests {
     #[test]
     fn recovers_after_the_route_becomes_longer() {
         let (shares, _) = simulate_link(&[Priority::Normal], 5_000, |now_ms| if now_ms < 2_000 { 30 } else { 200 });
+        assert!(shares[0] > 0.97, "shares {shares:?}");
+    }
+
+    #[test]
+    fn recovers_each_time_that_a_longer_route_returns() {
+        let get_delay_ms = |now_ms| if now_ms < 1_000 || (5_000..6_000).contains(&now_ms) { 30 } else { 130 };
+        let (shares, _) = simulate_link(&[Priority::Normal], 5_000, get_delay_ms);
         assert!(shares[0] > 0.97, "shares {shares:?}");
     }
 

@@ -24,6 +24,8 @@ use septet_messages::validator::{MAX_REQUEST_ITEMS, PeerMessage, Request, Respon
 use super::{Hooks, ValidatorConfig, timers::get_elapsed_time};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a search without retries waits for its last two peers, which may be faulty and send at the minimum rate.
+const LAST_PEERS_TIMEOUT: Duration = Duration::from_secs(60);
 /// A vote can wait for missing blocks, and then few are missing.
 pub const MAX_URGENT_BLOCK_COUNT: u64 = 8;
 
@@ -174,15 +176,25 @@ impl Peers {
         Search { hedge_delay, retry_tick_count, excluded_banks }: Search<'_>,
         accept_response: impl Fn(BankId, Response) -> Option<T>,
     ) -> Option<T> {
-        let (request, accept_response) = (&request, &accept_response);
+        let (request, accept_response, ended_count) = (&request, &accept_response, &Watched::new(0));
         let ask_peer = move |bank, progress| async move {
             let response = self.call_peer(bank, request, CALL_TIMEOUT, progress).await;
+            ended_count.update(|count| *count += 1);
             accept_response(bank, response.filter(|response| self.is_relevant(response))?)
         };
         let mut banks = Vec::from_iter(self.clients.iter().map(|(bank, _)| *bank));
         banks.rotate_left(self.hedged_call_count.fetch_add(1, Ordering::Relaxed) % self.clients.len());
         banks.retain(|bank| !excluded_banks.contains(bank));
-        find_first_success_with_retries(banks, ask_peer, || clock.sleep(hedge_delay), retry_tick_count).await
+        let min_ended_count = banks.len().saturating_sub(MAX_FAULTY_BANKS);
+        let wait_for_last_peers = async {
+            ended_count.wait_until(|count| (*count >= min_ended_count).then_some(())).await;
+            clock.sleep(LAST_PEERS_TIMEOUT).await;
+        };
+        tokio::select! {
+            biased;
+            value = find_first_success_with_retries(banks, ask_peer, || clock.sleep(hedge_delay), retry_tick_count) => value,
+            () = wait_for_last_peers, if retry_tick_count.is_none() => None,
+        }
     }
 
     /// Sends `request` to every peer, again `interval` after each response or failure, and yields the responses.
