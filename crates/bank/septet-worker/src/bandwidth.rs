@@ -65,8 +65,12 @@ impl<E: Environment> Worker<E> {
         while let (connected_count @ QUORUM.., backlog_count) = self.count_backlogs()
             && connected_count - backlog_count < QUORUM
         {
-            self.link_waits.lock().add_wait(POLL_INTERVAL_MS, self.get_time_ms());
-            metrics::counter!("septet_worker_backlogged_intervals_total").increment(1);
+            // Every bank verifies every batch, so the peers of a busy worker are probably busy too, and read late.
+            // Omitting hints would then add to their load.
+            if !self.verifier.is_busy() {
+                self.link_waits.lock().add_wait(POLL_INTERVAL_MS, self.get_time_ms());
+                metrics::counter!("septet_worker_backlogged_intervals_total").increment(1);
+            }
             self.context.sleep(Duration::from_millis(POLL_INTERVAL_MS)).await;
             interval_count += 1;
         }

@@ -65,6 +65,11 @@ impl Verifier {
         }
     }
 
+    /// Returns whether more than half of the threads are verifying proofs.
+    pub fn is_busy(&self) -> bool {
+        2 * self.thread_permits.available_permits() < self.thread_count
+    }
+
     /// Returns the hints of each of the wallets' proofs that is valid, and `None` for each other.
     pub async fn verify_submissions(
         &self,
