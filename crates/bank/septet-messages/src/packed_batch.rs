@@ -4,21 +4,18 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::Signature;
-use septet_ledger::{
-    PaymentBody,
-    batch::{Batch, BatchHeader},
-};
+use septet_ledger::batch::{Batch, BatchHeader};
 use septet_proof::{Proof, ProofHints};
 
-/// The size of a payment's operation: its variant and its body.
-const RECORD_SIZE: usize = 1 + PaymentBody::ENCODED_SIZE;
-/// The parts of such an operation: the ledger and circuit, the anchor, the freeze root, the fields that differ in every
-/// payment, and the withdrawal.
-const PARTS: [Range<usize>; 5] = [0..34, 34..74, 74..106, 106..RECORD_SIZE - 41, RECORD_SIZE - 41..RECORD_SIZE];
+/// The size of a private account operation: its variant and its body.
+const RECORD_SIZE: usize = 886;
+/// The parts of such an operation: the ledger and circuit, the anchor and month, the fields that differ in every
+/// payment, the kind and freeze root, and the withdrawal.
+const PARTS: [Range<usize>; 5] = [0..34, 34..76, 76..812, 812..845, 845..RECORD_SIZE];
 /// The parts that may be omitted. The longest is not among them, which bounds the growth in unpacking.
-const OMISSIBLE_PARTS: u8 = 0b1_0111;
+const OMISSIBLE_PARTS: u8 = 0b1_1011;
 
-/// Any bytes, in a form that is 18% smaller for the bodies of payments.
+/// Any bytes, in a form that is 17% smaller for private account operations, up to the first of another size.
 ///
 /// Each record has one byte, whose bits mark the parts that equal those of the previous record, and then the other parts.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -102,7 +99,7 @@ impl From<Batch> for Box<PackedBatch> {
 #[cfg(test)]
 mod tests {
     use proptest::{collection::vec, prelude::*};
-    use septet_fixtures::{create_genesis, create_payment_body};
+    use septet_fixtures::{create_account_body, create_genesis};
     use septet_ledger::{Operation, execution::Executor};
 
     use super::*;
@@ -112,9 +109,10 @@ mod tests {
         let mut state = Executor::new(create_genesis(None), Default::default()).get_state().clone();
         std::sync::Arc::make_mut(&mut state.parameters).escrow_key =
             septet_crypto::get_escrow_generator().try_into().ok();
-        let encode_payment = |index| septet_crypto::encode(&Operation::Payment(create_payment_body(&state, index)));
+        let encode_payment =
+            |index| septet_crypto::encode(&Operation::Account(create_account_body(&state, index).into()));
         let bodies: Vec<u8> = (0..3).flat_map(encode_payment).collect();
-        assert_eq!(PackedBodies::pack(&bodies).0.len(), 820 + 2 * 673);
+        assert_eq!(PackedBodies::pack(&bodies).0.len(), 887 + 2 * 737);
     }
 
     proptest! {
