@@ -34,29 +34,51 @@ impl CertifiedMonthKeys {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetMonthSchedule;
 
-/// The public monthly keys, with the digests that lead from them to `key_state_hash`.
+/// The public monthly keys, with the proof that leads from them to `key_state_hash`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CommittedMonths {
     /// The keys. They give the month of every anchor up to that of the checkpoint which commits to them.
     pub schedule: MonthSchedule,
-    /// The result of [`MonthKeys::compute_sharings_hash`], or `None` before the first monthly dealing.
-    pub sharings_hash: Option<Digest>,
-    /// The result of [`KeyState::compute_hash`].
-    pub epochs_hash: Digest,
+    /// The remaining inputs of that hash.
+    pub proof: MonthsProof,
+}
+
+/// What `key_state_hash` covers besides the public monthly keys.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum MonthsProof {
+    /// The key epochs, whose hash is `key_state_hash` before the first monthly dealing. That hash alone would prove
+    /// nothing, because a server could give any later `key_state_hash` in its place.
+    Epochs(Box<KeyState>),
+    /// The digests of the other state after that dealing.
+    Hashes {
+        /// The result of [`MonthKeys::compute_sharings_hash`].
+        sharings_hash: Digest,
+        /// The result of [`KeyState::compute_hash`].
+        epochs_hash: Digest,
+    },
 }
 
 impl CommittedMonths {
     /// Returns the public part of `month_keys`, in a state whose key epochs are `epochs`.
     pub fn new(month_keys: &MonthKeys, epochs: &KeyState) -> Self {
-        let sharings_hash = month_keys.compute_hash().map(|_| month_keys.compute_sharings_hash());
-        Self { schedule: month_keys.schedule.clone(), sharings_hash, epochs_hash: epochs.compute_hash() }
+        let proof = match month_keys.compute_hash() {
+            None => MonthsProof::Epochs(Box::new(epochs.clone())),
+            Some(_) => MonthsProof::Hashes {
+                sharings_hash: month_keys.compute_sharings_hash(),
+                epochs_hash: epochs.compute_hash(),
+            },
+        };
+        Self { schedule: month_keys.schedule.clone(), proof }
     }
 
     fn verify(&self, parameters: &PublicParameters) -> Result<(), AnswerError> {
-        let month_keys_hash = self.sharings_hash.map(|hash| combine_month_hashes(&self.schedule, &hash));
-        let is_committed = (month_keys_hash.is_some() || self.schedule.get_months().is_empty())
-            && combine_key_hashes(self.epochs_hash, month_keys_hash) == parameters.key_state_hash;
-        require(is_committed, AnswerError::NotCommitted("monthly keys"))
+        let key_state_hash = match &self.proof {
+            MonthsProof::Epochs(epochs) => self.schedule.get_months().is_empty().then(|| epochs.compute_hash()),
+            MonthsProof::Hashes { sharings_hash, epochs_hash } => {
+                Some(combine_key_hashes(*epochs_hash, Some(combine_month_hashes(&self.schedule, sharings_hash))))
+            }
+        };
+        require(key_state_hash == Some(parameters.key_state_hash), AnswerError::NotCommitted("monthly keys"))
     }
 }
 

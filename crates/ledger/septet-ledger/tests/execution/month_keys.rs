@@ -8,6 +8,7 @@ use septet_fixtures::*;
 use septet_ledger::{
     Operation, Rejection, Resolution, ResolutionAction, RuleVersion, compute_month_start_ms,
     execution::{MONTH_GENERATION_INTERVAL_MS, MONTHS_AHEAD, MonthKeys, Outcome},
+    view::{CommittedMonths, MonthsProof, ProvingParameters},
 };
 use std::time::Instant;
 
@@ -302,5 +303,27 @@ fn measure_ten_years_of_keys() {
             start.elapsed() / 2,
             block_times[block_times.len() / 2]
         );
+    }
+}
+
+#[test]
+fn proves_that_no_monthly_key_exists_only_before_the_first_dealing() {
+    let mut bank = MemoryBank::with_escrow_key(RuleVersion::V4);
+    add_account_circuits(&mut bank);
+    let get_months = |bank: &MemoryBank| CommittedMonths::new(get_month_keys(bank), &bank.get_state().keys);
+    let is_valid = |bank: &MemoryBank, months| {
+        let parameters = ProvingParameters { public: (*bank.get_state().parameters).clone(), months };
+        parameters.verify(&bank.get_state().checkpoint).is_ok()
+    };
+    let empty = get_months(&bank);
+    assert!(is_valid(&bank, Some(empty.clone())));
+    generate_month_key(&mut bank);
+    bank.commit_block(1_000, Vec::new());
+    let months = get_months(&bank);
+    assert!(matches!(months.proof, MonthsProof::Hashes { .. }) && !months.schedule.get_months().is_empty());
+    assert!(is_valid(&bank, Some(months.clone())));
+    let without_keys = CommittedMonths { schedule: empty.schedule.clone(), ..months };
+    for forged in [None, Some(empty), Some(without_keys)] {
+        assert!(!is_valid(&bank, forged));
     }
 }
