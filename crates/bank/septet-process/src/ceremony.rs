@@ -9,8 +9,8 @@ use septet_ledger::{
     Approvable, Approved, BankAction, CommitteeChain, CommitteeChange, Operation, PlannedCeremony, Rejection, Role,
     Sequence, SignedAction,
     view::{
-        CeremonyOpening, GetCircuitHistory, GetCommitteeChanges, GetStatus, LedgerStatus, ListCeremonyEntries,
-        TypedQuery,
+        CeremonyOpening, CircuitHistory, GetCircuitHistory, GetCommitteeChanges, GetStatus, LedgerStatus,
+        ListCeremonyEntries, TypedQuery,
     },
 };
 use septet_messages::{proving_key::upload_proving_key, worker::SubmitError};
@@ -85,19 +85,31 @@ fn get_transcript_path(directory: &BankDirectory, circuit_version: u8) -> PathBu
 /// Lists the versions of the ceremonies that a bank has to run, in order.
 ///
 /// That is the newest ceremony, unless the genesis has planned it. Then it is the whole plan, without the earlier
-/// ceremonies that this bank has verified.
+/// ceremonies that this bank has verified or that a resolution has superseded.
 pub async fn list_due_ceremonies(directory: &BankDirectory, connection: &BankConnection) -> Result<Vec<u8>> {
     prepare_participation(directory)?;
-    let (history, plan) = (run_query(connection, GetCircuitHistory).await?, &directory.genesis.ceremonies);
+    let history = run_query(connection, GetCircuitHistory).await?;
+    // This query follows that of the history, so it has the circuit of each earlier ceremony that was completed.
+    let parameters = run_query(connection, GetStatus).await?.parameters;
+    let is_unverified =
+        |version| parameters.get_circuit(version).is_some() && !get_transcript_path(directory, version).exists();
+    Ok(select_due_versions(&directory.genesis.ceremonies, &history, is_unverified))
+}
+
+fn select_due_versions(
+    plan: &[PlannedCeremony],
+    history: &CircuitHistory,
+    is_unverified: impl Fn(u8) -> bool,
+) -> Vec<u8> {
     let newest_version = history.get_newest_ceremony().circuit_version;
     let is_planned = |&CeremonyOpening { circuit_version, circuit_hash, .. }: &CeremonyOpening| {
         plan.contains(&PlannedCeremony { circuit_version, circuit_hash })
     };
-    if plan.is_empty() || !history.ceremonies.iter().all(is_planned) {
-        return Ok(vec![newest_version]);
+    if !history.ceremonies.last().is_some_and(is_planned) {
+        return vec![newest_version];
     }
-    let is_due = |&version: &u8| version >= newest_version || !get_transcript_path(directory, version).exists();
-    Ok(plan.iter().map(|ceremony| ceremony.circuit_version).filter(is_due).collect())
+    let is_due = |&version: &u8| version >= newest_version || is_unverified(version);
+    plan.iter().map(|ceremony| ceremony.circuit_version).filter(is_due).collect()
 }
 
 /// A bank's reader and writer of the ceremony's messages.
@@ -299,5 +311,33 @@ impl<'a> Participant<'a> {
             }
             self.poll_ledger().await?;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use septet_crypto::Digest;
+
+    use super::*;
+
+    #[test]
+    fn lists_the_plan_only_while_the_newest_ceremony_belongs_to_it() {
+        let plan =
+            [2, 3, 4].map(|version| PlannedCeremony { circuit_version: version, circuit_hash: Digest([version; 32]) });
+        // Each ceremony has a version and the byte of its circuit hash.
+        let select = |ceremonies: &[(u8, u8)], unverified_versions: &[u8]| {
+            let to_opening = |&(circuit_version, byte): &(u8, u8)| CeremonyOpening {
+                circuit_version,
+                circuit_hash: Digest([byte; 32]),
+                first_sequence: Sequence(0),
+            };
+            let history =
+                CircuitHistory { ceremonies: ceremonies.iter().map(to_opening).collect(), ..Default::default() };
+            select_due_versions(&plan, &history, |version| unverified_versions.contains(&version))
+        };
+        assert_eq!(select(&[(2, 2), (3, 3)], &[2]), [2, 3, 4]);
+        assert_eq!(select(&[(2, 2), (3, 3)], &[]), [3, 4]);
+        assert_eq!(select(&[(2, 2), (3, 9)], &[2]), [3]);
+        assert_eq!(select(&[(2, 2), (3, 9), (4, 4)], &[]), [4]);
     }
 }
