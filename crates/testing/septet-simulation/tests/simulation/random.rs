@@ -24,9 +24,3 @@ fn repeats_run_from_seed() {
     assert_eq!(first, repeated);
     assert_ne!(first.fingerprint, other.fingerprint);
 }
-
-/// In this seed, a validator downloads blocks from after a restart whose link it does not have yet.
-#[test]
-fn accuses_no_bank_of_signatures_that_follow_an_unknown_restart() {
-    run_seeds(281..282);
-}

@@ -1,14 +1,23 @@
 //! Power loss, lost and outdated disks, and the all-bank restart.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use commonware_runtime::Clock as _;
 use futures::future::BoxFuture;
 use septet_api::ErrorCode;
-use septet_crypto::BankId;
-use septet_ledger::{CommitteeEpoch, Sequence, view::GetWalletOperation};
+use septet_crypto::{BankId, Digest, SigningKey};
+use septet_ledger::{
+    CommitteeEpoch, Sequence,
+    view::{GetWalletOperation, QueryResult},
+};
 use septet_messages::validator::{PeerMessage, Response, RestartEpoch, VotingMode};
-use septet_simulation::{Cluster, CrashKind, DiskImages, ProcessId};
+use septet_simulation::{Cluster, CrashKind, DiskImages, ProcessId, measure_latency};
 use septet_validator as validator;
 
 use crate::{BANKS, assert_within, run_scenario, settle_payments};
@@ -343,5 +352,48 @@ fn keeps_a_complete_log_when_power_fails_right_after_recovery() {
         cluster.start_banks(&[bank]);
         cluster.wait_until_ready(&[bank]).await?;
         clients.settle_payment().await.map(drop)
+    });
+}
+
+/// Serves blocks whose signatures verify for no restart that the caller knows, and counts those responses.
+#[derive(Default)]
+struct ForeignSignatures(AtomicUsize);
+
+impl validator::Hooks for ForeignSignatures {
+    fn edit_response<'a>(&'a self, caller: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {
+        match response {
+            _ if caller != BANKS[6] => {}
+            Response::Query(Ok(QueryResult::GetSnapshotStatus(_))) => *response = Response::Unavailable,
+            Response::Query(Ok(QueryResult::GetBlocks(chunk))) => {
+                let signature = SigningKey::from_seed(&[0; 32]).sign(&Digest::default());
+                chunk.certified_checkpoint.signatures.0.values_mut().for_each(|item| *item = signature);
+                self.0.fetch_add(1, Ordering::Relaxed);
+            }
+            _ => {}
+        }
+        Box::pin(async {})
+    }
+}
+
+/// A validator that does not vote yet may lack the link of a restart, to which the signatures of later blocks are bound.
+#[test]
+fn accuses_no_bank_of_signatures_that_follow_an_unknown_restart() {
+    run_scenario(0, async |cluster, clients| {
+        cluster.crash_banks(&BANKS[6..], CrashKind::Kill);
+        clients.select_banks(&BANKS[..6]);
+        measure_latency(clients, Duration::from_millis(15), Duration::from_secs(11)).await?;
+        cluster.replace_disks(&BANKS[6..], &DiskImages::default());
+        let hooks = Arc::new(ForeignSignatures::default());
+        BANKS[..6].iter().for_each(|&bank| cluster.set_hooks(bank, hooks.clone()));
+        // Without a log and without messages, bank 7 remains an observer.
+        cluster.filter_messages(|sender, recipient, _| sender != BANKS[6] && recipient != BANKS[6]);
+        cluster.start_banks(&BANKS[6..]);
+        cluster.wait_for("three chunks", async || (hooks.0.load(Ordering::Relaxed) >= 3).then_some(())).await?;
+        cluster.context.sleep(Duration::from_millis(500)).await;
+        assert_eq!(cluster.get_status(BANKS[6]).await.map(|status| status.mode), Some(VotingMode::Observing));
+        assert_eq!(cluster.list_accused_banks(), [].into());
+        BANKS[..6].iter().for_each(|&bank| cluster.set_hooks(bank, Arc::new(())));
+        cluster.reset_conditions();
+        cluster.wait_until_ready(&BANKS).await
     });
 }

@@ -13,9 +13,9 @@ use septet_validator::Hooks;
 use crate::{BANKS, assert_within, run_scenario};
 
 /// What a bank sends for each payment that it admits on fast links: a packed body, a proof and its hints, six times.
-const UPLOAD_BYTES_PER_PAYMENT: f64 = 6.0 * (673.0 + 192.0 + 192.0);
+const UPLOAD_BYTES_PER_PAYMENT: f64 = 6.0 * (737.0 + 192.0 + 192.0);
 /// A payment's operation in a block, and the header of a batch, of which there is about one for each payment here.
-const GAP_BYTES_PER_PAYMENT: f64 = 819.0 + 82.0;
+const GAP_BYTES_PER_PAYMENT: f64 = 886.0 + 82.0;
 
 /// Submits a new payment every `interval`, once each, to the banks in turn.
 async fn offer_payments(cluster: &Cluster, clients: &Arc<Clients>, interval: Duration) {
@@ -27,8 +27,8 @@ async fn offer_payments(cluster: &Cluster, clients: &Arc<Clients>, interval: Dur
     }
 }
 
-#[test]
-fn settles_payments_and_a_freeze_on_links_that_the_load_exceeds() {
+/// Offers twice the load that the links carry, and checks the latency of a freeze and the payments' share of the links.
+fn check_overloaded_links(min_share: f64) {
     const BITS_PER_S: u64 = 4_000_000;
     const MEASURED_DURATION: Duration = Duration::from_secs(4);
     run_scenario(0, async |cluster, clients| {
@@ -49,12 +49,23 @@ fn settles_payments_and_a_freeze_on_links_that_the_load_exceeds() {
             let action = OrderAction::Freeze { accounts: [AccountId(1_u64.into())].into() };
             clients.commit_order(clients.create_order(action)).await;
             assert_within("a freeze", cluster.context.current().duration_since(start_time)?, 1_000);
-            assert!(rate >= 0.5 * max_rate, "{rate} payments/s, expected half of {max_rate}");
+            assert!(rate >= min_share * max_rate, "goodput is {rate} payments/s, expected {min_share} of {max_rate}");
             Ok(())
         };
         let load = offer_payments(cluster, clients, Duration::from_millis(1)).map(Ok);
         futures::future::select(Box::pin(measure_overload), Box::pin(load)).await.factor_first().0
     });
+}
+
+#[test]
+fn settles_payments_and_a_freeze_on_links_that_the_load_exceeds() {
+    check_overloaded_links(0.6);
+}
+
+#[test]
+#[should_panic(expected = "goodput is")]
+fn known_issue_fills_slow_links_with_payments() {
+    check_overloaded_links(0.9);
 }
 
 /// Offers bank 7 no snapshot, which only a far longer gap gets outside the simulation.
@@ -88,8 +99,8 @@ fn catches_up_over_a_slow_link_with_one_copy_of_the_gap() {
         let [idle_count, byte_count] = [0, 1].map(|index| count_bytes()[index] - start_counts[index]);
         let copy_count = (byte_count - idle_count) / (PAYMENT_COUNT as f64 * GAP_BYTES_PER_PAYMENT);
         println!("the returning bank received {copy_count:.2} times its gap");
-        // The blocks of consensus and the comparisons of sources weigh more in this small gap than in a real one.
-        assert!((0.9..=1.5).contains(&copy_count), "the returning bank received {copy_count} times its gap");
+        // The blocks of consensus and the comparisons of sources weigh more in this small gap than in one of 10 MB.
+        assert!((0.9..=1.4).contains(&copy_count), "the returning bank received {copy_count} times its gap");
         BANKS.into_iter().for_each(|bank| cluster.set_hooks(bank, Arc::new(())));
         Ok(())
     });
@@ -101,6 +112,20 @@ fn keeps_latency_low_with_packet_loss() {
         cluster.set_packet_loss(0.01);
         let latency = measure_latency(clients, Duration::from_millis(10), Duration::from_secs(5)).await?;
         assert_within("p99 with 1% packet loss", latency.p99, 500);
+        Ok(())
+    });
+}
+
+/// To the other banks, these two look like faulty ones that acknowledge bytes late in order to fake a backlog.
+#[test]
+fn keeps_latency_low_while_two_banks_read_slowly() {
+    run_scenario(0, async |cluster, clients| {
+        clients.select_banks(&BANKS[..5]);
+        cluster.set_bandwidth(&BANKS[5..], None, Some(2_000_000));
+        // Their terms fail first, which suspends them.
+        measure_latency(clients, Duration::from_millis(3), Duration::from_secs(5)).await?;
+        let latency = measure_latency(clients, Duration::from_millis(3), Duration::from_secs(3)).await?;
+        assert_within("p99 with two slow readers", latency.p99, 150);
         Ok(())
     });
 }
