@@ -180,4 +180,5 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 | [review-of-changed-tests](review-of-changed-tests.md) | Whether changed tests are as strict as those that they replaced. |
 | [console-review](console-review.md) | A review of the console's changes since 0.3.0. |
 | [restart-link-review](restart-link-review.md) | A review of restart links, the consensus crate and the service directory. |
+| [link-review](link-review.md) | A review of slow links, planned ceremonies and the certificates of earlier releases. |
 | [rule-version-4-review](rule-version-4-review.md) | A review of account operations, the monthly keys and the AVX2 backend. |

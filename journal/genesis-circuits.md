@@ -47,7 +47,7 @@ The default turn timeout now grows with the circuit's domain. With 60 s for the 
 
 A wallet needs the anchor's month and key, verified, without a round trip. `parameters_hash` already commits to the schedule, so banks and hosts serve the parameters and the schedule as one immutable
 value under that hash. The first draft made the schedule optional. A host could then have sent none, and the wallet would have cached that answer under a valid hash until the next dealing. The schedule is
-now required whenever an accepted circuit needs it, and an empty one has a proof too.
+now required whenever an accepted circuit needs it, and an empty one has a proof too. That proof was at first only a digest, which a host could [forge](link-review.md).
 
 ## A real run of both ceremonies
 
