@@ -52,7 +52,9 @@ fn generate_link_records(rng: &mut ChaCha8Rng) -> Vec<u8> {
     let mut records: LinkRecords = vec![(Vec::new(), 0)];
     for call_id in 0..3_u64 {
         let size = rng.random_range(1..=MAX_MESSAGE_SIZE);
-        let header = encode(&(rng.random_range(0..5_u8), call_id, size as u32));
+        // Only the kinds 0 and 4 have a payload.
+        let (kind, priority) = (4 * rng.random_range(0..2_u8), rng.random_range(0..3_u8));
+        let header = encode(&(kind + 16 * priority, call_id, size as u32));
         let offsets = (0..size).step_by(MAX_FRAGMENT_SIZE);
         records.extend(offsets.map(|offset| (header.clone(), MAX_FRAGMENT_SIZE.min(size - offset) as u16)));
     }
