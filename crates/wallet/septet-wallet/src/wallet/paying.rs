@@ -153,7 +153,8 @@ impl Wallet {
     }
 
     async fn pay_once(&self, instruction: Instruction, to_input: fn(Instruction) -> Input) -> Result<Paid> {
-        self.prepare_payment(&instruction).await?;
+        // This future has about 20 kB, which a caller that joins several payments would copy on its stack.
+        Box::pin(self.prepare_payment(&instruction)).await?;
         loop {
             let failure_count = self.engine.get_failure_count();
             let mut outcomes = self.queue_payments(vec![instruction.id], to_input(instruction.clone())).await?;
