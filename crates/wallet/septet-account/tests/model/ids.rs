@@ -196,6 +196,25 @@ fn pays_only_the_missing_rows_of_an_edited_batch() {
 }
 
 #[test]
+fn pays_each_equal_row_of_each_batch_once() {
+    let mut world = create_world(SHOP, 1_000);
+    let request = world.create_request(1, 0, 5, u64::MAX);
+    let rows = vec![Instruction::for_address(&request.address, Amount(5), request.memo.clone(), create_id(0)); 3];
+    assert_eq!(run_batch(&mut world, "January", &rows[..2]), Ok(2));
+    assert_eq!(run_batch(&mut world, "January", &rows), Ok(1));
+    // An address row replaces a paid request with its terms, and only the further rows are new.
+    assert_eq!(run_batch(&mut world, "February", &[pay_request(&request)]), Ok(1));
+    assert_eq!(run_batch(&mut world, "February", &rows[..2]), Ok(1));
+    assert_eq!(run_batch(&mut world, "February", &rows), Ok(1));
+    restore_wallet(&mut world, PAYER);
+    for (name, expected) in [("January", 0), ("February", 0), ("March", 3), ("March", 0)] {
+        assert_eq!(run_batch(&mut world, name, &rows), Ok(expected), "{name}");
+    }
+    world.check_final_state();
+    assert_eq!(world.get_balance(PAYER).total, 955);
+}
+
+#[test]
 fn refuses_a_row_that_may_repeat_an_unmarked_payment_until_one_is_confirmed() {
     let mut world = create_world(Settings::default(), 100);
     let rows = [create_payment(1, 1, 6), create_payment(0, 1, 5)];
