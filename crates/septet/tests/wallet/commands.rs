@@ -54,7 +54,7 @@ async fn pays_withdraws_and_proves_a_payment() {
     assert_eq!((payout.amount.0, payout.beneficiary.as_str()), (550, "DE02120300000000202051"));
 
     let short_request = payee.run_command(&["request", "--amount", "1", "--expires-in", "1ms"]).await;
-    network.wait_for_all_banks().await;
+    network.wait_for_new_anchor().await;
     assert_eq!(payer.get_error_code(&["pay", &get_text(&short_request["request"])]).await, "expired_request");
     assert_eq!([payer.sync_balance().await, payee.sync_balance().await], ["80.00", "14.50"]);
     payee.run_command(&["history", "--csv", "history.csv"]).await;
@@ -168,17 +168,25 @@ async fn delivers_a_receipt_in_a_later_command_if_the_hosts_do_not_answer() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn spends_every_credited_note() {
     let network = Network::start().await;
-    let user = User::create(&network, 0).await;
-    let requests = user.create_requests(2).await;
-    let output = create_output(&requests[0], 100, 100);
-    let overstated = create_output(&requests[0], 1, 1_000_000);
-    let copied = OutputNote { commitment: overstated.commitment, ..output };
-    network
-        .commit_outputs(&[output, output, create_output(&requests[1], 100, 100), overstated, copied].map(Some))
-        .await;
-    assert_eq!(user.sync_balance().await, "3.00");
-    let withdrawal = user.run_command(&["withdraw", "--amount", "3", "--beneficiary", "DE02120300000000202051"]).await;
-    assert_eq!(withdrawal["balance"]["available"], "0.00");
+    for is_delivered in [true, false] {
+        let user = User::create(&network, 0).await;
+        let requests = user.create_requests(2).await;
+        let output = create_output(&requests[0], 100, 100);
+        let overstated = create_output(&requests[0], 1, 1_000_000);
+        let copied = OutputNote { commitment: overstated.commitment, ..output };
+        let outputs = [output, output, create_output(&requests[1], 100, 100), overstated, copied].map(Some);
+        let arguments: &[_] = if is_delivered {
+            network.deliver_outputs(&user.get_address(), &outputs).await;
+            &["sync"]
+        } else {
+            network.commit_outputs(&outputs).await;
+            &["sync", "--full"]
+        };
+        assert_eq!(user.run_command(arguments).await["balance"]["available"], "3.00", "{arguments:?}");
+        let withdrawal =
+            user.run_command(&["withdraw", "--amount", "3", "--beneficiary", "DE02120300000000202051"]).await;
+        assert_eq!(withdrawal["balance"]["available"], "0.00");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -39,7 +39,7 @@ async fn reports_a_partly_paid_batch_with_its_receipts() {
     payer.write_batch([(address.as_str(), 1)]);
     payer.intercept_payment(&arguments, 0).await.unwrap();
     let request = get_text(&payee.run_command(&["request", "--expires-in", "1ms"]).await["request"]);
-    network.wait_for_all_banks().await;
+    network.wait_for_new_anchor().await;
     payer.write_batch([(address.as_str(), 1), (&request, 2)]);
     // The second run pays nothing itself.
     for _ in 0..2 {

@@ -86,21 +86,36 @@ async fn retries_failed_note_reads() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn bounds_the_reads_of_a_cohort_whatever_one_account_receives() {
-    let network = Network::start().await;
+    const COMMON_ROW_COUNT: usize = 8;
+    // Without a relay, the gateways see which requests share a connection.
+    let network = Network::start_without_services().await;
     let users: [User; 2] = tokio::join!(User::create(&network, 0), User::create(&network, 0)).into();
     let account_id = users[1].get_address().account_id;
     stream::iter(0..40).for_each_concurrent(8, |_| network.make_deposit(account_id, 100)).await;
     network.make_deposit(account_id, 5_000).await;
     network.wait_for_anchor().await;
+    let min_note_count = network.get_checkpoint().await.note_count;
     for (user, expected) in users.iter().zip([0, 9_000]) {
         let wallet = user.open_with_options(network.create_options(Options::default()).await);
         wallet.update_balance(SyncOptions::default()).await.unwrap();
         assert_eq!(wallet.get_status().available, expected);
-        let reads = user.gateways.take_exchanges().into_iter().flat_map(|exchange| exchange.to_reads());
-        let reads = reads.flat_map(|request| request.tables);
-        // The account with more notes reads the others afterwards, from other banks.
-        let mut reads = reads.filter(|read| matches!(read.table, Table::Notes { .. }) && !is_window(&read.table));
-        assert_eq!(reads.next().map(|read| read.shares.len()), Some(8));
+        let mut reads = Vec::new();
+        for exchange in user.gateways.take_exchanges() {
+            for read in exchange.to_reads().unwrap_or_default().tables.iter().filter(|read| !is_window(&read.table)) {
+                // The reads of the registration have an earlier anchor.
+                if matches!(read.table, Table::Notes { note_count, .. } if note_count >= min_note_count) {
+                    reads.push(((exchange.bank, exchange.peer), read.shares.len()));
+                }
+            }
+        }
+        assert_eq!(reads.first().map(|&(_, row_count)| row_count), Some(COMMON_ROW_COUNT));
+        // The account with more notes reads the others afterwards, on other connections.
+        let (common_reads, excess_reads): (Vec<_>, Vec<_>) =
+            reads.into_iter().partition(|&(_, row_count)| row_count == COMMON_ROW_COUNT);
+        assert_eq!(excess_reads.is_empty(), expected == 0, "{excess_reads:?}");
+        for (connection, _) in excess_reads {
+            assert!(!common_reads.contains(&(connection, COMMON_ROW_COUNT)), "{connection:?} has both kinds of reads");
+        }
     }
     users[1].run_command(&["withdraw", "--amount", "50", "--beneficiary", "DE02120300000000202051"]).await;
 }

@@ -11,7 +11,8 @@ use septet_bench::simulator::{
 use septet_console::ConsoleClient;
 use septet_console::model::{OfficerRole, RegistrationRequest};
 use septet_crypto::{AccountId, Address, Amount, BankId, EscrowPlaintext, Hasher, Note, Nullifier, SpendingKey};
-use septet_ledger::{AccountBody, NoteCiphertext, NoteTag, OutputNote, ProvenOperation, view::CommittedOperation};
+use septet_ledger::view::CommittedOperation;
+use septet_ledger::{AccountBody, Checkpoint, NoteCiphertext, NoteTag, OutputNote, ProvenOperation};
 use septet_mailbox::{Message, Receipt};
 use septet_mailbox_client::MailboxClient;
 use septet_oblivious::{Discovery, ObliviousClient, RelayOptions};
@@ -170,11 +171,24 @@ impl Network {
 
     /// Waits until every host serves the banks' freeze root.
     pub async fn wait_for_freeze_root(&self) {
-        let (hosts, expected) = (self.connect_hosts(), self.get_checkpoint().await.freeze_root);
+        let expected = self.get_checkpoint().await.freeze_root;
+        self.wait_for_hosts("the host has the freeze root", |checkpoint| checkpoint.freeze_root == expected).await;
+    }
+
+    /// Waits until every host and bank serves an anchor that is later than this call. A wallet compares a request's
+    /// expiry with the time of its anchor.
+    pub async fn wait_for_new_anchor(&self) {
+        let time_ms = jiff::Timestamp::now().as_millisecond() as u64;
+        self.wait_for_hosts("the host has a new anchor", |checkpoint| checkpoint.anchor.time_ms > time_ms).await;
+        self.wait_for_all_banks().await;
+    }
+
+    async fn wait_for_hosts(&self, description: &str, condition: impl Fn(&Checkpoint) -> bool) {
+        let hosts = self.connect_hosts();
         for host in hosts.list_hosts() {
-            wait_until("the host has the freeze root", async || {
+            wait_until(description, async || {
                 let response = hosts.send_request(&host, &septet_mailbox::GetContext { min_note_count: 0 }).await;
-                response.is_ok_and(|response| response.certified_checkpoint.checkpoint.freeze_root == expected)
+                response.is_ok_and(|response| condition(&response.certified_checkpoint.checkpoint))
             })
             .await;
         }
