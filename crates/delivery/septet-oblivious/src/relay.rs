@@ -20,7 +20,10 @@ use septet_api::{
     transport::{Connection, Dialer, Route},
 };
 use septet_ledger::{GatewayId, RelayEntry, ScheduledKey};
-use tokio::time::{Instant, timeout};
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout},
+};
 
 use crate::{
     Destination, DiscoveryDocument, ObliviousClient, ObliviousError, Traffic, encapsulate_request,
@@ -38,10 +41,15 @@ const MAX_REFUSAL_CHARACTERS: usize = 200;
 const MIN_DOCUMENT_INTERVAL: Duration = Duration::from_secs(1);
 /// The handshakes may take this part of [`RelayOptions::timeout`](crate::RelayOptions::timeout).
 const CONNECTION_TIMEOUT_DIVISOR: u32 = 4;
+/// The default limit of a relay for one address. Further requests would queue in the connection, behind their own retries.
+const MAX_REQUESTS_IN_FLIGHT: usize = 512;
+/// A further request waits for this part of the timeout, before it is encrypted, and then fails.
+const QUEUE_TIMEOUT_DIVISOR: u32 = 8;
 
 pub(crate) struct Relay {
     pub entry: RelayEntry,
     pub pacer: Pacer,
+    request_permits: Semaphore,
     /// An unusable URL or certificate makes only this relay fail.
     connection: Result<Connection, ClientError>,
     /// The relay's clock minus this machine's. With it, all clients of a relay change keys at the same instant.
@@ -59,6 +67,7 @@ impl Relay {
         Self {
             entry: entry.clone(),
             pacer: Pacer::default(),
+            request_permits: Semaphore::new(MAX_REQUESTS_IN_FLIGHT),
             connection: Route::new(&entry.url, &options, dialer).map(|route| Connection::new(route.into())),
             clock_offset_ms: 0.into(),
             document_time: Default::default(),
@@ -98,6 +107,8 @@ impl Relay {
         destination: &Destination,
         request: &Request<Bytes>,
     ) -> Result<Response<Bytes>, AttemptError> {
+        let permit = timeout(client.options.timeout / QUEUE_TIMEOUT_DIVISOR, self.request_permits.acquire()).await;
+        let _permit = permit.map_err(|_| RelayFailure::QueueTimeout)?;
         let gateway = destination.get_gateway();
         let key = self.acquire_key(client, &gateway, None).await?;
         match self.send_with_key(client, destination, &key, request).await {
@@ -229,6 +240,8 @@ pub(crate) enum RelayFailure {
     MissingKey(GatewayId),
     #[error("the response is not the gateway's: {0}")]
     InvalidResponse(ObliviousError),
+    #[error("it has not answered {MAX_REQUESTS_IN_FLIGHT} earlier requests")]
+    QueueTimeout,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -250,6 +263,7 @@ impl RelayFailure {
         match self {
             Self::Exchange(error) => !matches!(error, ClientError::Transport(_)),
             Self::Refusal { .. } => self.is_rate_limit(),
+            Self::QueueTimeout => true,
             Self::MissingKey(_) | Self::InvalidResponse(_) => false,
         }
     }

@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use axum::{Router, http::StatusCode, routing::post};
 use bytes::Bytes;
+use futures::{StreamExt as _, stream::FuturesUnordered};
 use septet_oblivious::{ObliviousClient, RelayOptions, resources::REQUEST_MEDIA_TYPE};
 use tokio::sync::OnceCell;
 
@@ -61,6 +62,20 @@ async fn hedges_a_relay_that_stalls() {
     let mut network = Network::start().await;
     network.serve_first_relay(Router::new().fallback(std::future::pending::<()>));
     assert_fails_over(&create_informed_client(&network, Duration::from_millis(50)).await).await;
+}
+
+#[tokio::test]
+async fn limits_the_requests_in_flight_at_one_relay() {
+    let mut network = Network::start().await;
+    network.serve_first_relay(Router::new().fallback(std::future::pending::<()>));
+    let (hedge_delay, timeout) = (Duration::from_hours(1), Duration::from_secs(60));
+    let options = RelayOptions { hedge_delay, timeout, ..RelayOptions::new(None).unwrap() };
+    let client = ObliviousClient::new(network.fetch_discovery().await, options);
+    client.prefer_relay("first");
+    let echoes = FuturesUnordered::from_iter((0..520).map(|_| send_echo(&client, "a")));
+    assert!(echoes.take(8).all(async |result| result.is_ok()).await);
+    // Only the last 8 have failed over, and they have never been sent to the first relay.
+    assert_eq!(client.get_statistics().sum_traffic("").request_count, 520);
 }
 
 #[tokio::test]

@@ -95,7 +95,10 @@ impl LedgerClient {
             committees: watch::Sender::new(CommitteeChain::new(network.genesis.clone())),
             clock: Clock::start(),
             connections: workers.map(create_connections).collect::<Result<_>>()?,
-            relays: workload.uses_relays.then(|| RelayClients::new(network, dialer.clone())).transpose()?,
+            relays: workload
+                .uses_relays
+                .then(|| RelayClients::new(network, workload.get_peak_rate(), dialer.clone()))
+                .transpose()?,
             failure,
             verified_checkpoints: RwLock::default(),
             newest_checkpoint: watch::Sender::default(),
