@@ -2,7 +2,7 @@
 
 use std::{
     net::SocketAddr,
-    num::NonZeroU32,
+    num::{NonZeroU32, NonZeroUsize},
     path::{Path, PathBuf},
 };
 
@@ -78,6 +78,8 @@ pub struct HostConfig {
     pub tls: Option<TlsConfig>,
     /// The database of the mailboxes. Without one, they are in the host's directory.
     pub postgres: Option<PostgresConfig>,
+    /// The number of threads for requests. The default is one for each core, and fewer use less CPU time on a shared machine.
+    pub thread_count: Option<NonZeroUsize>,
     /// The quotas and the retention.
     #[serde(default)]
     pub limits: MailboxLimits,
@@ -102,7 +104,8 @@ pub(crate) fn read_signing_key(directory: &Path) -> Result<SigningKey> {
 impl HostConfig {
     /// Returns the settings of a host with the embedded store and the default limits.
     pub fn new(name: String, listen: SocketAddr, metrics_listen: SocketAddr, network_file: PathBuf) -> Self {
-        Self { name, listen, metrics_listen, network_file, tls: None, postgres: None, limits: MailboxLimits::default() }
+        let limits = MailboxLimits::default();
+        Self { name, listen, metrics_listen, network_file, tls: None, postgres: None, thread_count: None, limits }
     }
 
     /// Returns whether `directory` holds a host.

@@ -157,7 +157,9 @@ pub fn run(directory: &Path, exit_with_stdin: bool) -> Result<()> {
         anyhow::Ok((files::read_json(&config.network_file)?, config, tls))
     };
     let (network, config, tls) = read_settings().map_err(classify_configuration_error)?;
-    let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
+    let thread_count = config.thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count.get()).enable_all().build()?;
     runtime.block_on(async {
         let stop_signal = wait_for_stop_signal()?;
         let process = ServiceProcess { role: "mailbox", name: &config.name, directory, exit_with_stdin };

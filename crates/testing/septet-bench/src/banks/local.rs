@@ -32,6 +32,8 @@ use std::{
 };
 
 const READINESS_TIMEOUT: Duration = Duration::from_secs(300);
+/// The whole payments per second for each thread of a relay or a host, which carries all of them while the other is down.
+const RATE_PER_SERVICE_THREAD: f64 = 250.0;
 
 /// How to run the banks on this machine.
 #[derive(Clone, Debug, clap::Args)]
@@ -127,9 +129,12 @@ impl LocalBanks {
                 .unwrap_or(address)
         })?;
         proxy_result?;
-        let relay_thread_count =
-            NonZeroUsize::new(thread_count.map_or(0, |count| count.get() / 2)).unwrap_or(NonZeroUsize::MIN);
-        configure_local_services(&devnet, service_round_trip, relay_thread_count, &mut network)?;
+        let wallet_rate_per_s = if workload.wallets.is_some() { workload.get_peak_rate() } else { 0.0 };
+        let service_thread_count = ((wallet_rate_per_s / RATE_PER_SERVICE_THREAD).ceil() as usize)
+            .min(rayon::current_num_threads())
+            .max(thread_count.map_or(0, |count| count.get() / 2));
+        let service_thread_count = NonZeroUsize::new(service_thread_count).unwrap_or(NonZeroUsize::MIN);
+        configure_local_services(&devnet, service_round_trip, service_thread_count, &mut network)?;
         let shared_segments = options.segment_directory.as_deref().map(SharedSegments::create).transpose()?;
         if let Some(segments) = &shared_segments {
             devnet.banks.iter().try_for_each(|bank| segments.link_archive(bank))?;

@@ -46,7 +46,7 @@ pub fn create_services(
     Ok(())
 }
 
-/// Makes the services of `devnet` reach each worker through an emulated link, and gives the relays `thread_count` threads.
+/// Makes the services of `devnet` reach each worker through an emulated link, and gives each `thread_count` threads.
 pub(super) fn configure_local_services(
     devnet: &Devnet,
     round_trip: Duration,
@@ -63,9 +63,7 @@ pub(super) fn configure_local_services(
     files::write_json(&devnet.path.join(EMULATED_NETWORK_FILE), &network)?;
     for service in devnet.list_services()? {
         set_value(&service, "network_file", format!("../{EMULATED_NETWORK_FILE}"))?;
-        if service.is_relay() {
-            set_value(&service, "thread_count", thread_count.get() as u32)?;
-        }
+        set_value(&service, "thread_count", thread_count.get() as u32)?;
     }
     Ok(())
 }
