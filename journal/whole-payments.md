@@ -47,8 +47,31 @@ the profile's shares, and in both runs the threads did not get enough processor 
 | All, with the rarer ones | 22.2 | 140 |
 
 **3,000 payments/s on one machine has not been shown.** It leaves 10.7 ms of CPU time for each payment. At 150/s on the saturated machine, the wallets alone used that much, the hosts
-5.0 ms and the relays 3.4 ms, including their fixed costs. Larger batches and idle sibling threads will lower all three, but the number of requests is what must fall. The first
-candidates are the contexts, of which a payer asks two hosts before its proof and again after its commit, and the search for deposits at the banks in every sync.
+5.0 ms and the relays 3.4 ms, including their fixed costs. Larger batches and idle sibling threads will lower all three, but the number of requests is what must fall.
+
+## Fewer requests
+
+One run before and one after, each of 953 payments at 45/s without faults. The second also has the shared tile requests of the latency work.
+
+| For each payment | Before | After |
+|---|--:|--:|
+| `host/context` | 5.2 | 4.1 |
+| `host/tile` | 2.8 | 2.5 |
+| `bank/reads` | 3.7 | 3.5 |
+| All requests | 21.5 | 20.1 |
+| CPU time of the hosts, and of the relays | 6.7 and 3.5 ms | 7.1 and 4.9 ms |
+
+At this rate, fixed costs and the machine's load decide the CPU times, so they show no gain.
+
+| Idea | Decision |
+|---|---|
+| One host for a context | Done where the wallet has a lower bound for the anchor: after its own commit, and while it waits for a later anchor than that of a valid context. Such an answer does not extend the validity of a context, unless a new certificate bounds it. A proof's first context and the check for restarts still use two hosts |
+| No context after a commit | Rejected. A certificate has no frontier, and its checkpoint's anchor need not have the new notes |
+| Fewer submissions | Rejected. Three at once are what hides two failed banks |
+| A rare search for deposits | Not done. A console delivers a receipt after it has answered the officer, and only if it has the wallet's address. A sync right after a deposit could therefore miss it. The console would first have to wait for a host, and the receipt would have to prove that it came from the home bank |
+| Fixed-base tables for a gateway's key | Not done. `ohttp` and `hpke` accept no other implementation of X25519, and the ephemeral key already uses a table |
+| A host encodes its context once | Not done. No encoding function is among the first 28 of a host's profile, the last of which has 0.4%. Curve25519 has 20%, and the kernel 26%, over half of it in task switches and wake-ups |
+| A `thread_count` for hosts | Done, because of those wake-ups. Its gain was not isolated |
 
 ## Relays
 
@@ -56,15 +79,20 @@ An earlier run through relays had a p50 of 3 s at 500 payments/s, and collapsed 
 and a p99 of 181 ms at 30 ms on every link, without a violation. No window or stream limit was reached: a relay has four connections to each worker, each with a window of
 1 MB for requests of 2 kB. The collapse therefore needs a lack of processors.
 
-It still occurs then, although the client's hedges now adapt and have a budget. With a load average of 250 to 300 and 2,000 payments/s, one run of each kind gave:
+It still occurred then, although the client's hedges adapt and have a budget. With a load average of 250 to 300 and 2,000 payments/s, one run of each kind gave:
 
 | Path | Acknowledged | Submissions | `overloaded` answers | Generator | Relays | Workers |
 |---|--:|--:|--:|--:|--:|--:|
 | Direct | 21,022 of 21,022 | 87,000 | 1,817 | 7 s | 0 s | 26 s |
 | Through relays | 3,535 of 21,025 | 130,000 | 332 | 28 s | 4 s | 34 s |
+| Through relays with the limit below, at a load average of 215 | 20,986 of 21,025 | 106,000 | 20,392 | 28 s | 7 s | 42 s |
 
-The relays' CPU time suffices for only about a quarter of those submissions. Most of them therefore seem to have waited in the generator, which encrypts each one for about 200 us, or
-in its connections to the relays. Such a queue refuses nothing, so the wallets' retries lengthen it. The queue has not been observed directly, and **this collapse is not fixed**.
+The queue was in the client. In a run at a load average of 490, which settled 623 payments, the generator's sockets held 8 to 10 MB of unread responses, while those of the relays
+were mostly empty. The client's threads encrypted every new submission and retry, so the tasks of the connections rarely ran, and a certificate was read after its payment's deadline.
+
+A client now has at most 512 requests in flight at one relay. A further one waits before its encryption, and fails after 2.5 s. The generator has one client for each 500 payments/s,
+so that this limit scales with the load. The unread responses then stayed below 0.8 MB, and the banks' `overloaded` answers reached the wallets. The load average differed between
+the runs, so they do not give the exact gain.
 
 The relay did waste CPU time. A quarter of its samples were in the kernel's task switches and wake-ups, because each request passes between several tasks that idle threads steal.
 
@@ -74,7 +102,7 @@ The relay did waste CPU time. A quarter of its samples were in the kernel's task
 | 3 | 407 us |
 | 1 | 329 us |
 
-A relay now has a `thread_count`, and the benchmark gives each an eighth of the cores. One runtime for each core with its own connections to the gateways would avoid all those
+A relay now has a `thread_count`, and the benchmark gives each relay and host an eighth of the cores, or one thread for each 250 whole payments/s if that is more. One runtime for each core with its own connections to the gateways would avoid all those
 wake-ups, but a gateway could then tell which of those threads a client is connected to.
 
 ## Large freezes

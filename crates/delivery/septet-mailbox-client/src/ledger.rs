@@ -62,41 +62,62 @@ impl MailboxClient {
     ///
     /// The hosts wait briefly for an anchor with `min_note_count` notes. They see that value, so a payment uses 0.
     pub async fn fetch_context(&self, min_note_count: u64) -> Result<Context, HostError> {
+        self.fetch_current_context(min_note_count, false).await
+    }
+
+    /// Like [`Self::fetch_context`], but asks a second host only if the first fails, stalls or has an old context.
+    ///
+    /// It suffices if the caller already has a lower bound for the anchor, from a certificate or a recent context.
+    pub async fn advance_context(&self, min_note_count: u64) -> Result<Context, HostError> {
+        self.fetch_current_context(min_note_count, true).await
+    }
+
+    /// Reads the committee's changes from banks if the hosts' certificates do not verify.
+    async fn fetch_current_context(&self, min_note_count: u64, has_lower_bound: bool) -> Result<Context, HostError> {
         let mut banks = BankId::ALL;
         banks.shuffle(&mut rand::rng());
-        let mut result = self.fetch_newer_context(min_note_count).await;
+        let mut result = self.fetch_newer_context(min_note_count, has_lower_bound).await;
         for &bank in &banks[..=MAX_FAULTY_BANKS] {
             if result.as_ref().is_err_and(is_certificate_error)
                 && self.relays.refresh_directory(&Destination::Worker { bank, worker_index: 0 }).await.is_ok()
             {
-                result = self.fetch_newer_context(min_note_count).await;
+                result = self.fetch_newer_context(min_note_count, has_lower_bound).await;
             }
         }
         result
     }
 
-    async fn fetch_newer_context(&self, min_note_count: u64) -> Result<Context, HostError> {
+    async fn fetch_newer_context(&self, min_note_count: u64, has_lower_bound: bool) -> Result<Context, HostError> {
         let committee = &CurrentCommittee(self.relays.read_discovery(|discovery| discovery.get_committees().clone()));
         let (hosts, request) = (self.shuffle_hosts(), &GetContext { min_note_count });
-        let options = RequestOptions { wait: ANCHOR_DELAY * u32::from(min_note_count > 0), ..Default::default() };
-        let client = &Self::new(self.relays.with_request_options(options));
+        let wait = ANCHOR_DELAY * u32::from(min_note_count > 0);
+        let client = &Self::new(self.relays.with_request_options(RequestOptions { wait, ..Default::default() }));
         let halves = [0, 1].map(|index| Vec::from_iter(hosts.iter().skip(index).step_by(2).cloned()));
         let halves = &halves;
         let ask_half = |index: usize| async move {
             (index, client.ask_hosts(&halves[index], request, |response| response.verify(committee)).await)
         };
-        let mut results = FuturesUnordered::from_iter([0, 1].map(ask_half));
-        let (first_index, first) = results.next().await.expect("there are two halves");
         let is_recent = |context: &Context| {
             let checkpoint = context.get_checkpoint();
             checkpoint.time_ms + MAX_CONTEXT_AGE_MS >= get_time_ms() && checkpoint.anchor.note_count >= min_note_count
+        };
+        let (mut results, mut early_result) = (FuturesUnordered::from_iter([ask_half(0)]), None);
+        if has_lower_bound {
+            early_result = timeout(wait + self.get_hedge_delay(), results.next()).await.ok().flatten();
+        }
+        if let Some((_, result)) = early_result.take_if(|(_, result)| result.as_ref().is_ok_and(is_recent)) {
+            return result;
+        }
+        results.push(ask_half(1));
+        let (first_index, first) = match early_result {
+            Some(result) => result,
+            None => results.next().await.expect("there are two halves"),
         };
         let other_hosts = &halves[1 - first_index];
         let straggler_delay = match &first {
             Err(_) => Duration::MAX,
             Ok(context) if !is_recent(context) => ANCHOR_WAIT,
-            // An anchor that has just been made cannot be an old one.
-            Ok(_) if min_note_count > 0 || other_hosts.iter().all(|host| self.is_suspected(host)) => return first,
+            Ok(_) if has_lower_bound || other_hosts.iter().all(|host| self.is_suspected(host)) => return first,
             Ok(_) => STRAGGLER_DELAY,
         };
         let Ok(Some((_, second))) = timeout(straggler_delay, results.next()).await else {

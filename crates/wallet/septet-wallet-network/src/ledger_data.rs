@@ -139,9 +139,14 @@ impl SharedNetwork {
     }
 
     /// Returns the newest context. The servers see `min_note_count`, and wait briefly for an anchor that has so many.
-    pub(crate) async fn fetch_context(&self, min_note_count: u64) -> Result<Context> {
+    ///
+    /// With `has_lower_bound`, the caller can reject an old anchor, so one host suffices.
+    pub(crate) async fn fetch_context(&self, min_note_count: u64, has_lower_bound: bool) -> Result<Context> {
         let ask_hosts = async |hosts: MailboxClient| {
-            let context = hosts.fetch_context(min_note_count).await?;
+            let context = match has_lower_bound {
+                true => hosts.advance_context(min_note_count).await?,
+                false => hosts.fetch_context(min_note_count).await?,
+            };
             let time_ms = context.get_checkpoint().time_ms;
             if time_ms < get_time_ms() && is_outdated(time_ms) {
                 return Err(NetworkError::from_unavailable("the hosts' checkpoints are outdated"));
@@ -193,7 +198,7 @@ impl SharedNetwork {
     }
 
     async fn fetch_newest_parameters(&self) -> Result<Arc<Parameters>> {
-        self.fetch_parameters(&self.fetch_context(0).await?).await
+        self.fetch_parameters(&self.fetch_context(0, false).await?).await
     }
 
     /// Returns the ledger's id and escrow key, without a request once they are known.

@@ -24,6 +24,7 @@ const MAX_CONCURRENT_PATHS: usize = 32;
 
 struct CachedContext {
     context: Context,
+    /// When two hosts or a new certificate last showed that the anchor is recent. One host's newer anchor keeps it.
     arrival_time: Instant,
     restart_time_ms: u64,
 }
@@ -51,11 +52,11 @@ impl Network {
         let (start, get_count) = (Instant::now(), |context: &Context| context.get_checkpoint().anchor.note_count);
         loop {
             let mut cache = self.state.context_cache.0.lock().await;
-            if let Some(cached) = &*cache
-                && cached.arrival_time + max_age >= start
-                && cached.restart_time_ms == self.get_restart_time_ms()
-                && get_count(&cached.context) >= required_count
-            {
+            let is_valid = |cached: &&mut CachedContext| {
+                cached.arrival_time + max_age >= start && cached.restart_time_ms == self.get_restart_time_ms()
+            };
+            let valid = cache.as_mut().filter(is_valid);
+            if let Some(cached) = valid.as_ref().filter(|cached| get_count(&cached.context) >= required_count) {
                 return Ok(cached.context.clone());
             }
             if start.elapsed() > self.shared.get_timeout() {
@@ -63,10 +64,15 @@ impl Network {
                     "no host or bank has a recent anchor with the wallet's notes",
                 ));
             }
-            let context = self.shared.fetch_context(named_count).await?;
+            let is_public = matches!(note_count, NoteCount::Public(_));
+            let context = self.shared.fetch_context(named_count, is_public || valid.is_some()).await?;
             let (arrival_time, restart_time_ms, count) =
                 (Instant::now(), self.get_restart_time_ms(), get_count(&context));
-            *cache = Some(CachedContext { context: context.clone(), arrival_time, restart_time_ms });
+            match valid.filter(is_valid) {
+                Some(cached) if count <= get_count(&cached.context) => {}
+                Some(cached) if !is_public => cached.context = context.clone(),
+                _ => *cache = Some(CachedContext { context: context.clone(), arrival_time, restart_time_ms }),
+            }
             drop(cache);
             if count >= required_count {
                 return Ok(context);

@@ -10,7 +10,7 @@ use septet_fixtures::derive_element;
 use septet_ledger::CurrentCommittee;
 use septet_mailbox::{
     Context, ContextResponse, FreezeView, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters, GetTile,
-    MailboxError, RefusalCode, Witness,
+    HostRequest as _, MailboxError, RefusalCode, Witness,
 };
 use tokio::runtime::Handle;
 
@@ -126,6 +126,37 @@ async fn serves_every_root_of_a_run_of_lifts() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn asks_a_second_host_for_a_later_anchor_only_if_the_first_lacks_it() {
+    let old_response = Arc::new(std::sync::OnceLock::<Vec<u8>>::new());
+    let replayed_response = old_response.clone();
+    let forgery: Forgery = Arc::new(move |path, body| {
+        if let Some(response) = replayed_response.get().filter(|_| path == GetContext::PATH) {
+            body.clone_from(response);
+        }
+    });
+    let network = Network::start_with(&Handle::current(), Some(forgery), |ledger| ledger.append_block(0..5, &[])).await;
+    let (client, old_context) = (&network.client, network.wait_for_context().await);
+    let response = client.send_request(HOST_NAMES[0], &GetContext { min_note_count: 0 }).await.unwrap();
+    // A context that has aged during a slow test needs the second host, so one round of 20 must have a single request.
+    let mut min_size = usize::MAX;
+    for note_count in 6..26 {
+        network.ledger.send_modify(|ledger| ledger.append_block(note_count - 1..note_count, &[]));
+        network.transferred_size.store(0, Ordering::Relaxed);
+        client.advance_context(note_count).await.unwrap();
+        min_size = min_size.min(network.transferred_size.load(Ordering::Relaxed));
+    }
+    assert_eq!(min_size, 2_103 + 4_128);
+
+    network.ledger.send_modify(|ledger| ledger.append_block(25..30, &[]));
+    let expected = network.wait_for_context().await;
+    assert_ne!(expected, old_context);
+    old_response.set(GetContext::encode_response(&response)).unwrap();
+    for _ in 0..16 {
+        assert_eq!(client.advance_context(30).await.as_ref(), Ok(&expected));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn detects_each_lie_of_a_host_and_uses_the_other() {
     let is_lying = Arc::new(AtomicBool::new(false));
     let flag = is_lying.clone();
@@ -150,6 +181,7 @@ async fn detects_each_lie_of_a_host_and_uses_the_other() {
     assert_eq!(response.verify(&committee), Err(MailboxError::Uncertified("frontier")));
     for _ in 0..16 {
         assert_eq!(client.fetch_context(0).await.as_ref(), Ok(&expected));
+        assert_eq!(client.advance_context(0).await.as_ref(), Ok(&expected));
         assert_eq!(
             require_send(client.fetch_parameters(&expected)).await.unwrap().public,
             network.ledger.borrow().status.parameters
