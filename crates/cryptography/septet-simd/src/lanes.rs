@@ -1,11 +1,11 @@
 //! The interface that every backend implements.
 
 use std::{
-    ops::{Add, Mul, Neg, Sub},
+    ops::{Add, Deref, Mul, Neg, Sub},
     sync::LazyLock,
 };
 
-use crate::{Fp, Fr, Quadratic};
+use crate::{Fp, Fr, Quadratic, macros::unroll};
 
 /// The largest [`Lanes::LANE_COUNT`] of any backend.
 pub const MAX_LANE_COUNT: usize = 8;
@@ -21,6 +21,36 @@ pub const MAX_PRODUCT_COUNT: usize = 16;
 #[inline]
 pub(crate) fn assert_product_count(product_count: usize) {
     assert!((1..=MAX_PRODUCT_COUNT).contains(&product_count), "product count is outside 1..=MAX_PRODUCT_COUNT");
+}
+
+/// The largest number of terms in one call of [`Lanes::combine_terms`].
+pub const MAX_COMBINED_TERM_COUNT: usize = 5;
+
+/// The largest sum of the factors' magnitudes in one call of [`Lanes::combine_terms`].
+pub const MAX_COMBINED_FACTOR: u32 = 12;
+
+/// Panics unless [`Lanes::combine_terms`] accepts `terms`. For constant factors, the compiler removes the check.
+#[inline(always)]
+pub(crate) fn assert_combination<F>(terms: &[(i8, &F)]) {
+    assert!((1..=MAX_COMBINED_TERM_COUNT).contains(&terms.len()), "term count is outside 1..=MAX_COMBINED_TERM_COUNT");
+    let mut factor_sum = 0;
+    unroll!(index < terms.len(), {
+        assert!(terms[index].0 != 0, "a factor of the combination is zero");
+        factor_sum += u32::from(terms[index].0.unsigned_abs());
+    }, 0 1 2 3 4);
+    assert!(factor_sum <= MAX_COMBINED_FACTOR, "the factors' magnitudes exceed MAX_COMBINED_FACTOR in total");
+}
+
+/// The result of [`Lanes::borrow_factor`] in a backend that has to convert the value.
+struct ConvertedFactor<T>(T);
+
+impl<T> Deref for ConvertedFactor<T> {
+    type Target = T;
+
+    #[inline(always)]
+    fn deref(&self) -> &T {
+        &self.0
+    }
 }
 
 /// One bit per lane, with lane 0 in the least significant bit. Operations ignore the bits above the lane count.
@@ -100,6 +130,39 @@ pub trait Lanes:
         formula()
     }
 
+    /// Returns the sum of `factor * value` over `terms`, with the term count of those operations.
+    ///
+    /// A backend that reduces every sum reduces this one only once. The factors are public and not zero, and
+    /// [`MAX_COMBINED_TERM_COUNT`] and [`MAX_COMBINED_FACTOR`] limit them.
+    #[inline(always)]
+    fn combine_terms<const K: usize>(terms: [(i8, &Self); K]) -> Self {
+        assert_combination(&terms);
+        let mut sum = *terms[0].1;
+        unroll!(index < K, {
+            let (factor, &value) = terms.as_slice()[index];
+            let multiple = if factor.unsigned_abs() == 1 { value } else { value.scale(factor.unsigned_abs().into()) };
+            sum = match (index == 0, factor > 0) {
+                (true, true) => multiple,
+                (true, false) => -multiple,
+                (false, true) => sum + multiple,
+                (false, false) => sum - multiple,
+            };
+        }, 0 1 2 3 4);
+        sum
+    }
+
+    /// Like [`Self::to_factor`], without a copy if the multiplier reads the value as it is.
+    #[inline(always)]
+    fn borrow_factor(&self) -> impl Deref<Target = Self::Factor> {
+        ConvertedFactor(self.to_factor())
+    }
+
+    /// Returns `self * other`. The operator takes its operands by value, so the compiler may have to copy them.
+    #[inline(always)]
+    fn multiply_by(&self, other: &Self) -> Self {
+        *self * *other
+    }
+
     /// Squares `count` times. The result has a term count of 1.
     fn square_repeatedly(&self, count: usize) -> Self {
         (0..count).fold(self.normalize(), |power, _| power.square())
@@ -169,6 +232,12 @@ pub trait BaseLanes: PrimeLanes<Element = Fp, Integer = [u64; 6]> {
     fn sum_quadratic_products(pairs: &[[&Self::QuadraticFactor; 2]]) -> Quadratic<Self>;
     /// Implements the extension's [`Lanes::square`].
     fn square_quadratic(value: &Quadratic<Self>) -> Quadratic<Self>;
+
+    /// Implements the extension's [`Lanes::borrow_factor`].
+    #[inline(always)]
+    fn borrow_quadratic_factor(value: &Quadratic<Self>) -> impl Deref<Target = Self::QuadraticFactor> {
+        ConvertedFactor(Self::to_quadratic_factor(value))
+    }
 
     /// Returns `self / 8`, with a term count of 1.
     fn divide_by_eight(self) -> Self {

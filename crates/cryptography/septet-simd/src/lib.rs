@@ -31,7 +31,6 @@ mod backend;
 #[cfg(target_arch = "x86_64")]
 mod ifma;
 mod lanes;
-#[cfg(target_arch = "x86_64")]
 mod macros;
 #[cfg(target_arch = "x86_64")]
 mod modulus;
@@ -45,8 +44,8 @@ pub use backend::{BACKEND_VARIABLE, Backend, BackendKind, UnsupportedBackend};
 #[cfg(target_arch = "x86_64")]
 pub use ifma::Ifma;
 pub use lanes::{
-    BaseLanes, Lanes, MAX_LANE_COUNT, MAX_PRODUCT_COUNT, MAX_TERM_COUNT, Mask, PrimeLanes, ScalarLanes, build_mask,
-    divide_nonzero_batch, invert_batch, invert_nonzero_batch, is_lane_set,
+    BaseLanes, Lanes, MAX_COMBINED_FACTOR, MAX_COMBINED_TERM_COUNT, MAX_LANE_COUNT, MAX_PRODUCT_COUNT, MAX_TERM_COUNT,
+    Mask, PrimeLanes, ScalarLanes, build_mask, divide_nonzero_batch, invert_batch, invert_nonzero_batch, is_lane_set,
 };
 pub use portable::{Fp, Fr, Portable};
 pub use quadratic::Quadratic;

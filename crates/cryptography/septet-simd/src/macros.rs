@@ -17,6 +17,7 @@ pub(crate) use unroll;
 
 /// Defines functions that are always inlined, which `#[target_feature]` does not allow on stable Rust. Each may only
 /// be called where its backend's CPU features are available.
+#[cfg(target_arch = "x86_64")]
 macro_rules! define_inline_kernels {
     ($(
         $(#[$attribute:meta])*
@@ -30,4 +31,5 @@ macro_rules! define_inline_kernels {
         }
     )*};
 }
+#[cfg(target_arch = "x86_64")]
 pub(crate) use define_inline_kernels;

@@ -1,6 +1,6 @@
 //! The quadratic extension `Fp2 = Fp[u] / (u^2 + 1)`.
 
-use std::ops::{Add, Mul, Neg, Sub};
+use std::ops::{Add, Deref, Mul, Neg, Sub};
 
 use crate::{BaseLanes, Fp, Lanes, MAX_LANE_COUNT, Mask};
 
@@ -37,14 +37,15 @@ impl<F: BaseLanes> Quadratic<F> {
 
     /// Multiplies by an element of the base field.
     #[inline(always)]
-    pub fn multiply_by_base(self, factor: F) -> Self {
-        Self::new(self.real * factor, self.imaginary * factor)
+    pub fn multiply_by_base(&self, factor: &F) -> Self {
+        Self::new(self.real.multiply_by(factor), self.imaginary.multiply_by(factor))
     }
 
     /// Returns the product of the value and its conjugate.
     #[inline(always)]
-    pub fn compute_norm(self) -> F {
-        self.real.square() + self.imaginary.square()
+    pub fn compute_norm(&self) -> F {
+        let (real, imaginary) = (self.real.borrow_factor(), self.imaginary.borrow_factor());
+        F::sum_products(&[[&*real; 2], [&*imaginary; 2]])
     }
 }
 
@@ -80,7 +81,7 @@ impl<F: BaseLanes> Mul for Quadratic<F> {
 
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        Self::sum_products(&[[&self.to_factor(), &other.to_factor()]])
+        self.multiply_by(&other)
     }
 }
 
@@ -158,8 +159,26 @@ impl<F: BaseLanes> Lanes for Quadratic<F> {
         F::sum_quadratic_products(pairs)
     }
 
+    #[inline(always)]
+    fn combine_terms<const K: usize>(terms: [(i8, &Self); K]) -> Self {
+        Self::new(
+            F::combine_terms(terms.map(|(factor, value)| (factor, &value.real))),
+            F::combine_terms(terms.map(|(factor, value)| (factor, &value.imaginary))),
+        )
+    }
+
+    #[inline(always)]
+    fn borrow_factor(&self) -> impl Deref<Target = Self::Factor> {
+        F::borrow_quadratic_factor(self)
+    }
+
+    #[inline(always)]
+    fn multiply_by(&self, other: &Self) -> Self {
+        Self::sum_products(&[[&*self.borrow_factor(), &*other.borrow_factor()]])
+    }
+
     fn invert(self) -> Self {
-        self.conjugate().multiply_by_base(self.compute_norm().invert())
+        self.conjugate().multiply_by_base(&self.compute_norm().invert())
     }
 
     #[inline(always)]

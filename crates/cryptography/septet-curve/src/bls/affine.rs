@@ -11,8 +11,8 @@ use crate::curve::{Affine, Curve};
 /// Returns the sum of `point` and the point at `other_x` on the line through `point` with `slope`.
 #[inline(always)]
 pub fn add_with_slope<C: Curve>(point: &Affine<C>, other_x: &C::Field, slope: &C::Field) -> Affine<C> {
-    let x = (slope.square() - point.x - *other_x).normalize();
-    Affine { x, y: (*slope * (point.x - x) - point.y).normalize() }
+    let x = C::Field::combine_terms([(1, &slope.square()), (-1, &point.x), (-1, other_x)]).normalize();
+    Affine { x, y: (slope.multiply_by(&(point.x - x)) - point.y).normalize() }
 }
 
 /// Returns `3 / 2`. The tangent at `(x, y)` has the slope `x^2 * (3 / 2) / y`.

@@ -66,7 +66,7 @@ impl<F: BaseLanes> BlsCurve for G2<F> {
         let mut inverses: Vec<_> = values.iter().map(|value| fuse!(F, value.compute_norm())).collect();
         invert_nonzero_batch(&mut inverses);
         for (value, inverse) in values.iter_mut().zip(inverses) {
-            *value = fuse!(F, value.conjugate().multiply_by_base(inverse));
+            *value = fuse!(F, value.conjugate().multiply_by_base(&inverse));
         }
     }
 }

@@ -120,7 +120,7 @@ fn compute_quadratic_root<F: BaseLanes>(value: Quadratic<F>) -> Quadratic<F> {
     let magnitude = compute_base_root(norm);
     let sum = value.real + magnitude;
     let sum = F::select(sum.is_zero(), value.real - magnitude, sum);
-    let root = Quadratic::new(sum, value.imaginary).multiply_by_base(compute_inverse_root(&sum.scale(2)));
+    let root = Quadratic::new(sum, value.imaginary).multiply_by_base(&compute_inverse_root(&sum.scale(2)));
     Quadratic::select((root.square() - value).is_zero(), root, Quadratic::new(-root.imaginary, root.real))
 }
 

@@ -31,6 +31,12 @@ fn multiply_by_3b<C: BlsCurve>(value: C::Field) -> C::Field {
     C::multiply_by_twist(value).scale(12)
 }
 
+/// Returns `value - first - second`.
+#[inline(always)]
+fn subtract_both<F: Lanes>(value: &F, first: &F, second: &F) -> F {
+    F::combine_terms([(1, value), (-1, first), (-1, second)])
+}
+
 // No point has order two, so the identity is the only affine point with `y = 0`.
 impl<C: BlsCurve> PointSum<C> for Projective<C> {
     fn identity() -> Self {
@@ -65,10 +71,11 @@ impl<C: BlsCurve> PointSum<C> for Projective<C> {
 
     fn add(&self, other: &Self) -> Self {
         fuse!(C::Field, {
-            let (xx, yy, zz) = (self.x * other.x, self.y * other.y, self.z * other.z);
-            let xy = (self.x + self.y) * (other.x + other.y) - xx - yy;
-            let yz = (self.y + self.z) * (other.y + other.z) - yy - zz;
-            let xz = (self.x + self.z) * (other.x + other.z) - xx - zz;
+            let (xx, yy, zz) =
+                (self.x.multiply_by(&other.x), self.y.multiply_by(&other.y), self.z.multiply_by(&other.z));
+            let xy = subtract_both(&((self.x + self.y) * (other.x + other.y)), &xx, &yy);
+            let yz = subtract_both(&((self.y + self.z) * (other.y + other.z)), &yy, &zz);
+            let xz = subtract_both(&((self.x + self.z) * (other.x + other.z)), &xx, &zz);
             Self::finish_addition([&xx, &yy, &zz], [&xy, &yz, &xz])
         })
     }
@@ -84,17 +91,19 @@ impl<C: BlsCurve> Projective<C> {
     #[inline(always)]
     pub fn compute_doubling_terms(&self) -> DoublingTerms<C> {
         let (y_squared, z_squared) = (self.y.square(), self.z.square());
-        let double_yz = (self.y + self.z).square() - y_squared - z_squared;
+        let double_yz = subtract_both(&(self.y + self.z).square(), &y_squared, &z_squared);
         DoublingTerms { y_squared, scaled_z_squared: multiply_by_3b::<C>(z_squared), double_yz }
     }
 
     #[inline(always)]
     pub fn finish_doubling(&self, terms: &DoublingTerms<C>) -> Self {
         let DoublingTerms { y_squared, scaled_z_squared, double_yz } = terms;
-        let xy = self.x * self.y;
-        let (quadruple, difference) =
-            (y_squared.scale(4).to_factor(), (*y_squared - scaled_z_squared.scale(3)).to_factor());
-        let z = C::Field::sum_products(&[[&quadruple, &double_yz.to_factor()]]);
+        let xy = self.x.multiply_by(&self.y);
+        let (quadruple, difference) = (
+            y_squared.scale(4).to_factor(),
+            C::Field::combine_terms([(1, y_squared), (-3, scaled_z_squared)]).to_factor(),
+        );
+        let z = C::Field::sum_products(&[[&quadruple, &*double_yz.borrow_factor()]]);
         let (sum, doubled) = ((*y_squared + *scaled_z_squared).to_factor(), scaled_z_squared.scale(2).to_factor());
         let y = C::Field::sum_products(&[[&difference, &sum], [&quadruple, &doubled]]);
         Self { x: C::Field::sum_products(&[[&difference, &xy.scale(2).to_factor()]]), y, z }
@@ -103,9 +112,9 @@ impl<C: BlsCurve> Projective<C> {
     /// Adds `other`, no lane of which may be the identity.
     pub fn add_finite(&self, other: &Affine<C>) -> Self {
         fuse!(C::Field, {
-            let (xx, yy) = (self.x * other.x, self.y * other.y);
-            let xy = (self.x + self.y) * (other.x + other.y) - xx - yy;
-            let (yz, xz) = (self.z * other.y + self.y, self.z * other.x + self.x);
+            let (xx, yy) = (self.x.multiply_by(&other.x), self.y.multiply_by(&other.y));
+            let xy = subtract_both(&((self.x + self.y) * (other.x + other.y)), &xx, &yy);
+            let (yz, xz) = (self.z.multiply_by(&other.y) + self.y, self.z.multiply_by(&other.x) + self.x);
             Self::finish_addition([&xx, &yy, &self.z], [&xy, &yz, &xz])
         })
     }
@@ -116,12 +125,12 @@ impl<C: BlsCurve> Projective<C> {
         let scaled_zz = multiply_by_3b::<C>(*zz);
         let (sum, difference) = ((*yy + scaled_zz).to_factor(), (*yy - scaled_zz).to_factor());
         let (triple_xx, xy, negated_yz, yz) =
-            (xx.scale(3).to_factor(), xy.to_factor(), (-*yz).to_factor(), yz.to_factor());
+            (xx.scale(3).to_factor(), xy.borrow_factor(), (-*yz).to_factor(), yz.borrow_factor());
         let scaled_xz = multiply_by_3b::<C>(*xz).to_factor();
         Self {
-            x: C::Field::sum_products(&[[&xy, &difference], [&negated_yz, &scaled_xz]]),
+            x: C::Field::sum_products(&[[&*xy, &difference], [&negated_yz, &scaled_xz]]),
             y: C::Field::sum_products(&[[&sum, &difference], [&triple_xx, &scaled_xz]]),
-            z: C::Field::sum_products(&[[&yz, &sum], [&triple_xx, &xy]]),
+            z: C::Field::sum_products(&[[&*yz, &sum], [&triple_xx, &*xy]]),
         }
     }
 

@@ -45,8 +45,8 @@ impl<F: BaseLanes> AffineLine<F> {
         fuse!(
             F,
             MonicLine {
-                half_constant: self.double_offset.multiply_by_base(argument.offset_factor),
-                half_quadratic: self.slope.multiply_by_base(argument.slope_factor),
+                half_constant: self.double_offset.multiply_by_base(&argument.offset_factor),
+                half_quadratic: self.slope.multiply_by_base(&argument.slope_factor),
             }
         )
     }
@@ -70,33 +70,33 @@ impl<F: BaseLanes> AffineLineGenerator<F> {
 
     /// Performs `step` on every multiple, and passes each base's index and line to `consume_line`.
     pub fn advance(&mut self, step: Step, mut consume_line: impl FnMut(usize, &AffineLine<F>)) {
-        let get_denominator = |multiple: &Affine<G2<F>>, base: &Affine<G2<F>>| match step {
-            Step::Double => multiple.y,
-            Step::Add => multiple.x - base.x,
-        };
         // An inverse in `Fp2` is the conjugate divided by the norm, so the shared inversion runs in `Fp`.
-        let pairs = self.multiples.iter().zip(&self.bases);
-        let mut factors: Vec<_> =
-            pairs.map(|(multiple, base)| fuse!(F, get_denominator(multiple, base).compute_norm())).collect();
+        let compute_norm = |(multiple, base): (&Affine<G2<F>>, &Affine<G2<F>>)| match step {
+            Step::Double => fuse!(F, multiple.y.compute_norm()),
+            Step::Add => fuse!(F, (multiple.x - base.x).compute_norm()),
+        };
+        let mut factors: Vec<_> = self.multiples.iter().zip(&self.bases).map(compute_norm).collect();
         let numerator = if step == Step::Double { get_tangent_factor() } else { F::one() };
         divide_batch(numerator, &mut factors, &mut self.is_defined);
 
-        for (index, ((multiple, base), factor)) in self.multiples.iter_mut().zip(&self.bases).zip(factors).enumerate() {
+        for (index, ((multiple, base), factor)) in self.multiples.iter_mut().zip(&self.bases).zip(&factors).enumerate()
+        {
             let line = fuse!(F, {
-                let quotient = get_denominator(multiple, base).conjugate().multiply_by_base(factor);
-                let (slope, double_offset, other_x);
+                let (line, other_x);
                 if step == Step::Double {
+                    let quotient = multiple.y.multiply_by_base(factor).conjugate();
                     // By the curve's equation, 2 * (slope * x - y) = y - 3 * b / y, with b = 4 * (1 + u).
-                    slope = multiple.x.square() * quotient;
-                    double_offset = multiple.y - quotient.multiply_by_nonresidue().scale(8);
+                    let offset_terms = [(1, &multiple.y), (-8, &quotient.multiply_by_nonresidue())];
+                    let double_offset = Quadratic::combine_terms(offset_terms);
+                    line = AffineLine { slope: multiple.x.square().multiply_by(&quotient), double_offset };
                     other_x = &multiple.x;
                 } else {
-                    slope = (multiple.y - base.y) * quotient;
-                    double_offset = (slope * base.x - base.y).scale(2);
+                    let slope = (multiple.y - base.y) * (multiple.x - base.x).multiply_by_base(factor).conjugate();
+                    line = AffineLine { slope, double_offset: (slope * base.x - base.y).scale(2) };
                     other_x = &base.x;
                 }
-                *multiple = add_with_slope(multiple, other_x, &slope);
-                AffineLine { slope, double_offset }
+                *multiple = add_with_slope(multiple, other_x, &line.slope);
+                line
             });
             consume_line(index, &line);
         }

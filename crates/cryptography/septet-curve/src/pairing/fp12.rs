@@ -38,6 +38,55 @@ fn to_doubled_factor<F: BaseLanes>(coefficient: &Quadratic<F>) -> F::QuadraticFa
     fuse!(F, coefficient.scale(2).to_factor())
 }
 
+/// The values of the product of a polynomial of degree 2 in `w^2` and the even part of a [`MonicLine`].
+struct LineProducts<F> {
+    at_zero: Quadratic<F>,
+    half_at_one: Quadratic<F>,
+    half_at_minus_one: Quadratic<F>,
+    at_infinity: Quadratic<F>,
+}
+
+impl<F: BaseLanes> LineProducts<F> {
+    /// `line_values` are in the order of the fields.
+    #[inline(always)]
+    fn compute([low, middle, high]: [&Quadratic<F>; 3], line_values: [&F::QuadraticFactor; 4]) -> Self {
+        let sum = Quadratic::combine_terms([(1, low), (1, high), (1, middle)]);
+        let alternating_sum = Quadratic::combine_terms([(1, low), (1, high), (-1, middle)]);
+        Self {
+            at_zero: Quadratic::sum_products(&[[&*low.borrow_factor(), line_values[0]]]),
+            half_at_one: Quadratic::sum_products(&[[&*sum.borrow_factor(), line_values[1]]]),
+            half_at_minus_one: Quadratic::sum_products(&[[&*alternating_sum.borrow_factor(), line_values[2]]]),
+            at_infinity: Quadratic::sum_products(&[[&*high.borrow_factor(), line_values[3]]]),
+        }
+    }
+
+    /// Returns the constant coefficient plus `wrapped * w^6`.
+    #[inline(always)]
+    fn interpolate_low(&self, wrapped: &Quadratic<F>) -> Quadratic<F> {
+        let (Quadratic { real, imaginary }, top, low) = (wrapped, &self.at_infinity, &self.at_zero);
+        Quadratic::new(
+            F::combine_terms([(1, real), (1, &top.real), (-1, imaginary), (-1, &top.imaginary), (1, &low.real)]),
+            F::combine_terms([(1, real), (1, &top.real), (1, imaginary), (1, &top.imaginary), (1, &low.imaginary)]),
+        )
+        .normalize()
+    }
+
+    /// Returns the coefficient of `w^2` plus `summand`.
+    #[inline(always)]
+    fn interpolate_middle(&self, summand: &Quadratic<F>) -> Quadratic<F> {
+        let Self { half_at_one, half_at_minus_one, at_infinity, .. } = self;
+        Quadratic::combine_terms([(1, summand), (1, half_at_one), (-1, half_at_minus_one), (-1, at_infinity)])
+            .normalize()
+    }
+
+    /// Returns the coefficient of `w^4` plus `summand`.
+    #[inline(always)]
+    fn interpolate_high(&self, summand: &Quadratic<F>) -> Quadratic<F> {
+        let Self { half_at_one, half_at_minus_one, at_zero, .. } = self;
+        Quadratic::combine_terms([(1, summand), (1, half_at_one), (1, half_at_minus_one), (-1, at_zero)]).normalize()
+    }
+}
+
 impl<F: BaseLanes> Fp12<F> {
     pub fn one() -> Self {
         Self(array::from_fn(|power| if power == 0 { Quadratic::one() } else { Quadratic::zero() }))
@@ -81,8 +130,8 @@ impl<F: BaseLanes> Fp12<F> {
     /// Multiplies by the value of `line` at `(x, y)`.
     #[inline(never)]
     pub fn multiply_by_line(&mut self, line: &Line<F>, x: &F, y: &F) {
-        let x_term = fuse!(F, line.x_factor.multiply_by_base(*x));
-        let y_term = fuse!(F, line.y_factor.multiply_by_base(*y));
+        let x_term = fuse!(F, line.x_factor.multiply_by_base(x));
+        let y_term = fuse!(F, line.y_factor.multiply_by_base(y));
         let [line_0, line_2, line_3] = [&line.constant.to_factor(), &x_term.to_factor(), &y_term.to_factor()];
         let [wrapped_2, wrapped_3] = [&to_wrapped_factor(&x_term), &to_wrapped_factor(&y_term)];
         let [c0, c1, c2, c3, c4, c5] = &self.0;
@@ -107,28 +156,14 @@ impl<F: BaseLanes> Fp12<F> {
                 [half_constant.scale(2).to_factor(), half_quadratic.scale(2).to_factor()];
             let half_line_at_one = (*half_constant + *half_quadratic).to_factor();
             let half_line_at_minus_one = (*half_constant - *half_quadratic).to_factor();
-            let own = &self.0;
-            let mut product = [
-                own[3].multiply_by_nonresidue(),
-                own[4].multiply_by_nonresidue(),
-                own[5].multiply_by_nonresidue(),
-                own[0],
-                own[1],
-                own[2],
-            ];
-            for parity in 0..2 {
-                let [low, middle, high] = [&own[parity], &own[parity + 2], &own[parity + 4]];
-                let outer = *low + *high;
-                let at_zero = Quadratic::sum_products(&[[&low.to_factor(), &line_at_zero]]);
-                let at_infinity = Quadratic::sum_products(&[[&high.to_factor(), &line_at_infinity]]);
-                let at_one = Quadratic::sum_products(&[[&(outer + *middle).to_factor(), &half_line_at_one]]);
-                let at_minus_one =
-                    Quadratic::sum_products(&[[&(outer - *middle).to_factor(), &half_line_at_minus_one]]);
-                product[parity] = (product[parity] + at_zero + at_infinity.multiply_by_nonresidue()).normalize();
-                product[parity + 2] = (product[parity + 2] + at_one - at_minus_one - at_infinity).normalize();
-                product[parity + 4] = (product[parity + 4] + at_one + at_minus_one - at_zero).normalize();
-            }
-            self.0 = product;
+            let line_values = [&line_at_zero, &half_line_at_one, &half_line_at_minus_one, &line_at_infinity];
+            let [c0, c1, c2, c3, c4, c5] = &mut self.0;
+            let even = LineProducts::compute([c0, c2, c4], line_values);
+            let odd = LineProducts::compute([c1, c3, c5], line_values);
+            // The line's term `w^3` exchanges the two halves of the coefficients, and the upper half wraps around.
+            (*c0, *c3) = (even.interpolate_low(c3), odd.interpolate_middle(c0));
+            (*c1, *c4) = (odd.interpolate_low(c4), even.interpolate_high(c1));
+            (*c2, *c5) = (even.interpolate_middle(&c5.multiply_by_nonresidue()), odd.interpolate_high(c2));
         });
     }
 

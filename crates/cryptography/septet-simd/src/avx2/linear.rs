@@ -15,6 +15,7 @@ pub type Digits<const N: usize> = [__m256d; N];
 
 /// The largest factor of [`scale`].
 pub const MAX_SMALL_FACTOR: u32 = 12;
+const _: () = assert!(crate::lanes::MAX_COMBINED_FACTOR <= MAX_SMALL_FACTOR);
 const RADIX: f64 = (1u64 << DIGIT_BITS) as f64;
 
 /// The digits of one element, in one cache line.
@@ -44,6 +45,16 @@ define_outlined_kernels! {
     /// Multiplies by `factor`, which is at most [`MAX_SMALL_FACTOR`].
     pub fn scale[M: Modulus<N>, const N: usize](digits: &Digits<N>, factor: u32) -> Digits<N> {
         reduce::<M, N>(&build_digits!(index < N, _mm256_mul_pd(digits[index], _mm256_set1_pd(factor.into()))))
+    }
+
+    /// Returns the sum of `factor * digits` over `terms`. The factors are integers whose magnitudes add up to at most
+    /// [`MAX_SMALL_FACTOR`], so no partial sum exceeds the largest multiple in [`scale`].
+    pub fn combine[M: Modulus<N>, const N: usize, const K: usize](terms: &[(f64, &Digits<N>); K]) -> Digits<N> {
+        let mut sum = build_digits!(index < N, _mm256_mul_pd(terms[0].1[index], _mm256_set1_pd(terms[0].0)));
+        for &(factor, digits) in &terms[1..] {
+            sum = build_digits!(index < N, _mm256_fmadd_pd(digits[index], _mm256_set1_pd(factor), sum[index]));
+        }
+        reduce::<M, N>(&sum)
     }
 
     // The reduced value is zero, not another multiple of the modulus. Digits below the radix write zero in one way.

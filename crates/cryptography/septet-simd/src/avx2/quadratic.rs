@@ -1,6 +1,6 @@
 //! Products in the quadratic extension, by Karatsuba's method with one reduction per coefficient.
 
-use std::{arch::x86_64::*, marker::PhantomData};
+use std::{arch::x86_64::*, marker::PhantomData, ops::Deref};
 
 use super::{
     define_outlined_kernels,
@@ -53,6 +53,11 @@ impl BaseLanes for BaseVector {
     #[inline(always)]
     fn to_quadratic_factor(value: &Quadratic<Self>) -> Quadratic<Self> {
         *value
+    }
+
+    #[inline(always)]
+    fn borrow_quadratic_factor(value: &Quadratic<Self>) -> impl Deref<Target = Quadratic<Self>> {
+        value
     }
 
     #[inline(always)]

@@ -89,6 +89,12 @@ fn check_prime_field<M: Modulus<N>, const N: usize>() {
         reference.assert_congruent(left + right, 0, |lane| &a[lane] + &b[lane]);
         reference.assert_congruent(left - right, 0, |lane| &a[lane] - &b[lane]);
         reference.assert_congruent(left.scale(MAX_SMALL_FACTOR), 0, |lane| &a[lane] * MAX_SMALL_FACTOR);
+        for factors in [[4, 3, 2, 2, 1], [-8, 1, -1, 1, -1], [1, -1, 1, -1, 8]] {
+            let terms = array::from_fn::<_, 5, _>(|index| (factors[index], [&left, &right][index % 2]));
+            let get_term = |lane: usize, index: usize| &[&a, &b][index % 2][lane] * factors[index];
+            let get_expected = |lane| (0..factors.len()).map(|index| get_term(lane, index)).sum();
+            reference.assert_congruent(Vector::combine_terms(terms), 0, get_expected);
+        }
         reference.assert_congruent(left * right, radix_bits, |lane| &a[lane] * &b[lane]);
         reference.assert_congruent(left.square(), radix_bits, |lane| &a[lane] * &a[lane]);
         for count in [3, 4, 5, MAX_PRODUCT_COUNT] {

@@ -5,7 +5,7 @@
 use std::{
     array,
     marker::PhantomData,
-    ops::{Add, Mul, Neg, Sub},
+    ops::{Add, Deref, Mul, Neg, Sub},
 };
 
 use super::{
@@ -15,7 +15,9 @@ use super::{
     product::{self, LOW_BIAS},
 };
 use crate::{
-    Lanes, MAX_LANE_COUNT, Mask, PrimeLanes, ScalarLanes, invert_batch, lanes::assert_product_count, macros::unroll,
+    Lanes, MAX_LANE_COUNT, Mask, PrimeLanes, ScalarLanes, invert_batch,
+    lanes::{assert_combination, assert_product_count},
+    macros::unroll,
     modulus::ScalarModulus,
 };
 
@@ -134,8 +136,7 @@ impl<M: Modulus<N>, const N: usize> Mul for Vector<M, N> {
 
     #[inline(always)]
     fn mul(self, other: Self) -> Self {
-        // SAFETY: `self` exists.
-        Self(unsafe { product::divide_by_radix::<M, N>(&product::multiply(&self.0, &other.0)) }, PhantomData)
+        self.multiply_by(&other)
     }
 }
 
@@ -240,6 +241,25 @@ impl<M: Modulus<N>, const N: usize> Lanes for Vector<M, N> {
             pairs[1..].iter().for_each(|[left, right]| product::add_product(&mut sum, &left.0, &right.0));
             Self(product::reduce_sum::<M, N>(&sum, pairs.len()), PhantomData)
         }
+    }
+
+    #[inline(always)]
+    fn combine_terms<const K: usize>(terms: [(i8, &Self); K]) -> Self {
+        assert_combination(&terms);
+        let terms = terms.map(|(factor, value)| (f64::from(factor), &value.0));
+        // SAFETY: `terms` is not empty, so a `Vector` exists.
+        Self(unsafe { linear::combine::<M, N, K>(&terms) }, PhantomData)
+    }
+
+    #[inline(always)]
+    fn borrow_factor(&self) -> impl Deref<Target = Self> {
+        self
+    }
+
+    #[inline(always)]
+    fn multiply_by(&self, other: &Self) -> Self {
+        // SAFETY: `self` exists.
+        Self(unsafe { product::divide_by_radix::<M, N>(&product::multiply(&self.0, &other.0)) }, PhantomData)
     }
 
     // One binary GCD in `blst` is several times faster than an exponentiation in lanes.
