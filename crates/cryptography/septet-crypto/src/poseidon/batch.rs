@@ -7,7 +7,7 @@ use septet_simd::{Backend, BackendKind, Fr, ScalarLanes, dispatch, fuse};
 use std::{array::from_fn, marker::PhantomData, sync::LazyLock};
 
 /// Number of permutations below which another thread costs more than it saves. Each hashes one input per lane.
-const PERMUTATIONS_PER_TASK: usize = 16;
+const PERMUTATIONS_PER_TASK: usize = 64;
 
 static HASHER: LazyLock<Box<dyn BatchHasher>> = LazyLock::new(|| build_hasher(BackendKind::detect()));
 
