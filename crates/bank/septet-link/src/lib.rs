@@ -39,7 +39,9 @@ pub use pacing::ReadLimiter;
 pub use priority::Priority;
 pub use public_list::{PublicList, offer_public_items, wait_for_public_item};
 pub use resolution::{inherit_resolved_hosts, list_resolved_hosts};
-pub use runtime::{Environment, TokioContext, run_blocking, run_process, run_with_timeout, run_without_signals};
+pub use runtime::{
+    Environment, TokioContext, count_runtime_threads, run_blocking, run_process, run_with_timeout, run_without_signals,
+};
 pub use septet_address::PeerAddress;
 pub use server::{ConnectedCallers, Server, serve, serve_with_public_list};
 pub use stall::{StallTimer, list_threads_in_disk_wait};

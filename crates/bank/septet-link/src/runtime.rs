@@ -46,6 +46,14 @@ pub async fn run_with_timeout<T>(clock: &impl Clock, timeout: Duration, future: 
     }
 }
 
+/// Returns the number of threads for the asynchronous tasks of a process that may use `core_count` cores.
+///
+/// A task that wakes others also wakes the idle threads, which mostly find no work. So only a process on a large
+/// machine gets more than two; see `journal/cpu-per-payment.md`.
+pub fn count_runtime_threads(core_count: usize) -> usize {
+    (core_count / 4).clamp(2, 4).min(core_count)
+}
+
 /// Runs `main` on the production runtime until it returns or the process receives SIGTERM or SIGINT.
 ///
 /// `storage_directory` is the root of [`Storage`] and must be used by one process only. `thread_count` is the number

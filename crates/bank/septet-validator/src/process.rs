@@ -10,7 +10,7 @@ use septet_config::BankDirectory;
 use septet_consensus::{LogStatus, LogWriter, VoteState};
 use septet_crypto::BankId;
 use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, Genesis, Height, Role};
-use septet_link::{Environment, TokioContext, run_process, run_without_signals};
+use septet_link::{Environment, TokioContext, count_runtime_threads, run_process, run_without_signals};
 use septet_messages::validator::{LogReport, RestartConsent, RestartEpoch, SignedRestart, View};
 use septet_store::{ArchiveOptions, Disk as _, LocalDisk, Store, StoreError, StoreOptions};
 
@@ -19,8 +19,6 @@ use super::{
     faults::HaltError, log_identity::check_log_identity,
 };
 
-/// Consensus and the links need few threads. Execution and queries run on other pools.
-const MAX_RUNTIME_THREAD_COUNT: usize = 4;
 /// Only blocks below the store's snapshot are archived, so small segments need frequent snapshots.
 const MAX_SEGMENTS_PER_SNAPSHOT: u64 = 6;
 
@@ -245,7 +243,7 @@ pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Resul
         hooks,
     };
     let disk = Arc::new(open_disk(directory)?);
-    let thread_count = directory.config.get_thread_count(Role::Validator, 0).min(MAX_RUNTIME_THREAD_COUNT);
+    let thread_count = count_runtime_threads(directory.config.get_thread_count(Role::Validator, 0));
     run_process(&get_data_directory(directory), thread_count, |context| async {
         check_log_identity(context.child("identity"), &get_data_directory(directory)).await?;
         let Err(error) = super::start(context, config, disk, options).await;

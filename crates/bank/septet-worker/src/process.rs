@@ -9,13 +9,11 @@ use septet_config::BankDirectory;
 use septet_crypto::BankId;
 use septet_http::{HttpLimits, HttpServer, TlsIdentity};
 use septet_ledger::Role;
-use septet_link::{TokioContext, run_process};
+use septet_link::{TokioContext, count_runtime_threads, run_process};
 use septet_oblivious::{Gateway, KeyFile, get_time_ms};
 
 use super::{Worker, WorkerConfig, create_router};
 
-/// Threads for the links and the batches. Verification has its own.
-const MAX_LINK_THREAD_COUNT: usize = 4;
 /// The wallet API has its own threads, so that TLS handshakes and refusals delay no batch.
 const MAX_HTTP_THREAD_COUNT: usize = 4;
 const HTTP_LIMITS: HttpLimits = HttpLimits {
@@ -71,7 +69,7 @@ pub fn run_with_services<Fut: Future<Output = Result<Infallible>>>(
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     builder.worker_threads(config.thread_count.min(MAX_HTTP_THREAD_COUNT)).thread_name("http").enable_all();
     let http_runtime = &builder.build().context("cannot start the threads of the wallet API")?;
-    let link_thread_count = config.thread_count.div_ceil(2).min(MAX_LINK_THREAD_COUNT);
+    let link_thread_count = count_runtime_threads(config.thread_count).min(config.thread_count.div_ceil(2));
     run_process(&data_directory, link_thread_count, |context| async move {
         let worker = Worker::open(context.child("worker"), config).await?;
         settings.read_cache_mib.into_iter().for_each(|size_mib| worker.reads.resize_caches(size_mib));
