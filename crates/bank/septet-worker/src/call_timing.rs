@@ -11,12 +11,14 @@ use septet_link::{Watched, run_with_timeout};
 
 use super::fair_queue::FairQueue;
 
-/// A call starts as soon as this many proofs are queued.
+/// A call starts as soon as this many proofs are queued, unless another call is running.
 const MERGE_PROOF_COUNT: usize = 64;
+/// The same while another call is running.
+const BUSY_PROOF_COUNT: usize = 128;
 /// The wait for more batches to merge.
 const MERGE_DELAY: Duration = Duration::from_millis(2);
 /// The longest further wait for the running calls to end.
-const MAX_BUSY_DELAY: Duration = Duration::from_millis(8);
+const MAX_BUSY_DELAY: Duration = Duration::from_millis(16);
 
 /// Whether an earlier call was still running when a call became due.
 #[derive(Debug, PartialEq)]
@@ -38,7 +40,7 @@ pub async fn wait_for_call<T>(
         return Load::Idle;
     }
     let idleness = pin!(running_call_count.wait_until(|count| (*count == 0).then_some(())));
-    run_with_timeout(clock, MAX_BUSY_DELAY, select(idleness, pin!(wait_for_proofs(MERGE_PROOF_COUNT)))).await;
+    run_with_timeout(clock, MAX_BUSY_DELAY, select(idleness, pin!(wait_for_proofs(BUSY_PROOF_COUNT)))).await;
     Load::Busy
 }
 
@@ -73,9 +75,11 @@ mod tests {
     #[test]
     fn delays_a_small_call_only_while_another_runs() {
         assert_eq!(simulate_call(0, |_, _| ()), (2, Load::Idle));
-        assert_eq!(simulate_call(1, |_, _| ()), (10, Load::Busy));
+        assert_eq!(simulate_call(1, |_, _| ()), (18, Load::Busy));
         assert_eq!(simulate_call(1, |_, count| count.update(|count| *count = 0)), (6, Load::Busy));
-        let fill_call: Event = |jobs, _| jobs.update(|jobs| jobs.push(BankId::ALL[1], MERGE_PROOF_COUNT - 1, ()));
+        let add_proofs: Event = |jobs, _| jobs.update(|jobs| jobs.push(BankId::ALL[1], MERGE_PROOF_COUNT, ()));
+        assert_eq!(simulate_call(1, add_proofs), (18, Load::Busy));
+        let fill_call: Event = |jobs, _| jobs.update(|jobs| jobs.push(BankId::ALL[1], BUSY_PROOF_COUNT - 1, ()));
         assert_eq!(simulate_call(1, fill_call), (6, Load::Busy));
     }
 }
