@@ -153,6 +153,7 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 | [time-budget](time-budget.md) | Where the main benchmark's time goes, phase by phase, beside the hardware's limits. |
 | [main-job](main-job.md) | The stages of a payment in the main benchmark. |
 | [cpu-per-payment](cpu-per-payment.md) | Where a bank's processor time goes. |
+| [account-operation-profile](account-operation-profile.md) | The same with account operations, and four savings. |
 | [cost-of-bank-fixes](cost-of-bank-fixes.md) | What the fixes to the banks cost the main benchmark. |
 | [separate-machines](separate-machines.md) | Runs of earlier builds on separate machines. |
 | [worker-scaling](worker-scaling.md) | Reaching 100,000 payments/s with four machines per bank. |

@@ -46,7 +46,7 @@ We then changed one setting at a time on such a machine, at 1,500/s for 8 s, in 
 
 A broadcast is six socket writes, and a quorum four signature checks, which one thread makes in turn. We hoped to win that time back by verifying a group
 during its ledger check. With all of these changes and a freeze and a reveal, p50 was still 110.1, 109.5 and 111.2 ms against 107.0, 106.1 and 107.8, for 29% less
-CPU time in the validator and 9% less in the worker. **The product keeps four threads**, because no saving may cost latency.
+CPU time in the validator and 9% less in the worker. **We kept four threads**, because no saving was to cost latency. [Later](account-operation-profile.md#each-change) we chose two.
 `experiments/one-runtime-thread` has the patch.
 
 It has the deferred certificates, and separate HTTP threads. In three more alternating pairs, on a host with other load, the validator took 4 to 9% less time and the worker

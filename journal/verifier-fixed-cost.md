@@ -33,7 +33,7 @@ Waiting saves 4% of the workers' CPU time, and both changes 5.6%. Not splitting 
 ## Choice
 
 A worker takes both changes only if its previous call is still running when the next is due. An idle worker behaves as before, so its latency is unchanged.
-A failed call is still repeated for each batch alone, so the blame stays exact. This combination was measured only in the
+The wait was [later doubled](account-operation-profile.md#each-change). A failed call is still repeated for each batch alone, so the blame stays exact. This combination was measured only in the
 [main job](avx2-backend.md#the-main-job), and not on a processor with IFMA.
 
 | Not built | Calculated gain | Why not |
