@@ -3,7 +3,7 @@
 This entry is about the wallet of the first circuit, which is deleted. [The wallet's driver](wallet-driver.md) describes its successor.
 
 **Problem.** The benchmark's wallets only submitted, over shared connections without TLS, and `pay` was timed only on loopback without
-lying banks. [Performance](../docs/performance.md#wallet) has the figures of `wallets.toml` and `tools/measure-wallet`, which replace both.
+lying banks.
 
 ## Changes
 

@@ -4,7 +4,7 @@
 with mailboxes, random delays, sweeps and syncs, and an imitation drifts from the wallet that ships.
 
 All figures are from an AMD EPYC (Zen 5, AVX-512 IFMA) with 32 cores, shared with other builds, and from the optimized development profile. The load average was between 20
-and 800, so only CPU times and counts are meaningful. No run on an idle machine has been made yet.
+and 800, so only CPU times and counts are meaningful. The last section is of an idle machine.
 
 ## Design
 
@@ -110,3 +110,14 @@ wake-ups, but a gateway could then tell which of those threads a client is conne
 The generator rebuilt the whole freeze tree for every root, and started again whenever the list changed during the download. After a freeze of 810,000 accounts its wallets had stale
 roots for two minutes. It now applies the changes, or downloads only the shards that differ, hashes only their differences, and keeps its progress when the root moves on.
 With a load average of 250, nine orders for 810,000 accounts then stopped payments for 17 s, which still broke the checker's deadline. A mailbox host still rebuilds the whole tree after an order of more than 8,192 accounts.
+
+## On an idle machine
+
+[Performance](../docs/performance.md#whole-payments-under-load) has three single runs on 32 Zen 3 cores, from before the limit of requests in flight and the single host for later contexts. Only 500/s ended within the four minutes
+that each run was given. The run at 1,000/s had finished its load and was reading all mailboxes, and the one at 1,500/s was still in its workload.
+
+At 500/s the machine was already 80% busy. CPU time for each payment, in ms: generator 21.9, workers 14.4, validators 7.2, hosts 3.8, relays 3.2, consoles and custodians 0.6. The target allows 10.7 in all.
+Banks need 2.4 ms to settle a payment at 8,000/s, so most of their 21.6 is fixed cost and reads. We have not separated the two. The next steps are a profile at this rate, and the search for deposits in every sync.
+
+Two payrolls failed with "three banks refused", and left 126 rows unpaid. The rest of that message was cut off. By reading, the driver's `MAX_CONSECUTIVE_REFUSALS` counts the refusals of all
+subaccounts together, so one freeze can exhaust it. That is not confirmed, and has no test. **The checker reported no violation for those rows**, although its rule `FailedPayment` exists for them, and we have not found out why.
