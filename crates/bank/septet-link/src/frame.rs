@@ -170,7 +170,7 @@ impl Reassembler {
                 (header, Vec::with_capacity(message_size), reservation)
             }
         };
-        let missing_size = message_size - buffer.len();
+        let missing_size = first_header.message_size - buffer.len();
         if first_header != header || !(MIN_FRAGMENT_SIZE.min(missing_size)..=missing_size).contains(&size) {
             return Err(FrameError::InconsistentFragment);
         }
