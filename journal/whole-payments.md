@@ -113,7 +113,7 @@ With a load average of 250, nine orders for 810,000 accounts then stopped paymen
 
 ## On an idle machine
 
-[Performance](../docs/performance.md#whole-payments-under-load) has three single runs on 32 Zen 3 cores, from before the limit of requests in flight and the single host for later contexts. Only 500/s ended within the four minutes
+[Performance](../docs/performance.md#whole-payments-under-load) has single runs on 32 Zen 3 cores. The first three are from before the limit of requests in flight and the single host for later contexts. Only 500/s ended within the four minutes
 that each run was given. The run at 1,000/s had finished its load and was reading all mailboxes, and the one at 1,500/s was still in its workload.
 
 At 500/s the machine was already 80% busy. CPU time for each payment, in ms: generator 21.9, workers 14.4, validators 7.2, hosts 3.8, relays 3.2, consoles and custodians 0.6. The target allows 10.7 in all.
@@ -121,3 +121,6 @@ Banks need 2.4 ms to settle a payment at 8,000/s, so most of their 21.6 is fixed
 
 Two payrolls failed with "three banks refused", and left 126 rows unpaid. The rest of that message was cut off. By reading, the driver's `MAX_CONSECUTIVE_REFUSALS` counts the refusals of all
 subaccounts together, so one freeze can exhaust it. That is not confirmed, and has no test. **The checker reported no violation for those rows**, although its rule `FailedPayment` exists for them, and we have not found out why.
+
+A later run at 1,000/s, with both of those changes, ended after 294 s and paid 601/s. All payments were paid in the end, but 535 syncs failed and 2,934 submitted operations had no acknowledgement. The generator
+used 47% of the CPU time, and began its slowest 1% of payments 13 s late. This run had no violation either, so the checker does not enforce the deadline on whole payments.
