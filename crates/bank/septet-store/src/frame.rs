@@ -14,6 +14,8 @@ use std::ops::Range;
 const FORMAT_VERSION: u8 = 5;
 /// The version of the manifest. It differs from 5 only in that the store's arrays are masked.
 pub(crate) const MANIFEST_VERSION: u8 = 6;
+/// The version of a file whose content is in [chunks](crate::chunked_file). In a manifest it implies masked arrays.
+pub(crate) const CHUNK_LIST_VERSION: u8 = 7;
 /// The version of the first release. Its manifest and its note records differ. Blocks are still written with it,
 /// so that banks have equal logs whenever each was upgraded.
 pub(crate) const FIRST_FORMAT_VERSION: u8 = 4;
@@ -69,8 +71,8 @@ pub(crate) fn split_frame<'a>(frame: &'a [u8], path: &str) -> Result<(u8, &'a [u
         return Err(StoreError::Corrupt { file: path.to_owned(), cause: "a frame fails its checksum".into() });
     }
     let version = frame[HEADER_SIZE - 1];
-    if !(FIRST_FORMAT_VERSION..=MANIFEST_VERSION).contains(&version) {
-        let cause = format!("format version is {version}, expected {FIRST_FORMAT_VERSION} to {MANIFEST_VERSION}");
+    if !(FIRST_FORMAT_VERSION..=CHUNK_LIST_VERSION).contains(&version) {
+        let cause = format!("format version is {version}, expected {FIRST_FORMAT_VERSION} to {CHUNK_LIST_VERSION}");
         return Err(StoreError::Incompatible { file: path.to_owned(), cause });
     }
     Ok((version, &frame[HEADER_SIZE..]))

@@ -7,9 +7,10 @@ mod proof;
 pub(crate) use proof::BlockProof;
 
 use crate::{
+    chunked_file,
     disk::Directory,
     error::Result,
-    frame::{encode_frame, read_frame_file},
+    frame::{decode_frame, encode_frame},
     manifest::Snapshot,
     streams::Streams,
     tables::BlockRecord,
@@ -52,11 +53,13 @@ impl Gap {
     }
 
     pub fn read_file(directory: &Directory) -> Result<Option<Self>> {
-        directory.open_file_if_exists(FILE_NAME)?.as_ref().map(read_frame_file).transpose()
+        let frame = chunked_file::read_frame_range(directory, FILE_NAME, 0..usize::MAX)?;
+        frame.map(|frame| decode_frame(&frame, &directory.get_path(FILE_NAME))).transpose()
     }
 
     pub fn write_file(&self, directory: &Directory) -> Result<()> {
-        directory.replace_file(FILE_NAME, &encode_frame(self))
+        let frame = encode_frame(self);
+        chunked_file::replace_file(directory, FILE_NAME, &frame, frame.len())
     }
 
     /// Returns the saved proof of a block before the gap. A crash can leave that of a block within it.

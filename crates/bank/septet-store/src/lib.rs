@@ -11,6 +11,7 @@ mod backfill;
 mod base;
 mod block_log;
 mod certificates;
+mod chunked_file;
 mod committees;
 mod disk;
 mod error;

@@ -2,9 +2,10 @@
 
 use crate::{
     block_log::BlockLog,
+    chunked_file::{self, ChunkList, MIN_CHUNKED_SIZE},
     disk::{Directory, File},
     error::{Result, StoreError},
-    frame::{FIRST_FORMAT_VERSION, MANIFEST_VERSION, append_frame, append_value, decode_payload, split_frame},
+    frame::{FIRST_FORMAT_VERSION, MANIFEST_VERSION, append_frame, decode_payload, split_frame},
     index::RunDescriptor,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -36,6 +37,9 @@ pub(crate) struct Manifest {
     pub snapshot: Snapshot,
     pub key_runs: Vec<RunDescriptor>,
     pub tag_runs: Vec<RunDescriptor>,
+    /// The chunks of a large `snapshot`, once this process has written them.
+    #[borsh(skip)]
+    pub snapshot_chunks: Option<ChunkList>,
 }
 
 impl Manifest {
@@ -51,7 +55,7 @@ impl Manifest {
         key_runs: Vec<RunDescriptor>,
     ) -> Result<Self> {
         let snapshot = Snapshot { executor: Executor::new(genesis.clone(), notes).to_snapshot(), log_size: 0 };
-        let manifest = Self { snapshot, key_runs, tag_runs: Vec::new() };
+        let mut manifest = Self { snapshot, key_runs, tag_runs: Vec::new(), snapshot_chunks: None };
         manifest.write_file(directory)?;
         Ok(manifest)
     }
@@ -67,7 +71,7 @@ impl Manifest {
         if !Self::exists(directory)? && BlockLog::open(directory)?.file.get_size() == 0 {
             return Ok(None);
         }
-        let (version, manifest) = Self::decode_file(&directory.open_file(FILE_NAME)?)?;
+        let (version, manifest) = Self::decode_file(directory, &directory.open_file(FILE_NAME)?)?;
         let (actual, expected) = (manifest.snapshot.get_checkpoint().ledger_id, genesis.get_ledger_id());
         if actual != expected {
             let cause = format!("it is of ledger {actual}, but the genesis is of ledger {expected}");
@@ -78,11 +82,22 @@ impl Manifest {
 
     /// Returns whether the store exists, and this release has written its manifest.
     pub fn has_current_version(directory: &Directory, genesis: &Genesis) -> Result<bool> {
+        // Decoding a large state hashes its freeze tree, which a start needs to do only once.
+        if let Some(file) = directory.open_file_if_exists(FILE_NAME)?
+            && ChunkList::read_file(&file)?.is_some()
+        {
+            return Ok(true);
+        }
         Ok(Self::read_with_version(directory, genesis)?.is_some_and(|(version, _)| version == MANIFEST_VERSION))
     }
 
-    fn decode_file(file: &File) -> Result<(u8, Self)> {
-        let frame = file.read_bytes(0, file.get_size()? as usize)?;
+    fn decode_file(directory: &Directory, file: &File) -> Result<(u8, Self)> {
+        if let Some((chunks, runs)) = ChunkList::read_file(file)? {
+            let mut payload = chunks.read_range(directory, 0..usize::MAX)?;
+            payload.extend(runs);
+            return Ok((MANIFEST_VERSION, decode_payload(&payload, file.get_path())?));
+        }
+        let frame = file.read_all()?;
         let (version, payload) = split_frame(&frame, file.get_path())?;
         if version == FIRST_FORMAT_VERSION {
             let extension = septet_crypto::encode(&StateExtension::new(RuleVersion::V1));
@@ -91,9 +106,19 @@ impl Manifest {
         Ok((version, decode_payload(payload, file.get_path())?))
     }
 
-    pub fn write_file(&self, directory: &Directory) -> Result<()> {
+    /// Encodes `snapshot` only if `snapshot_chunks` is `None`, which the caller must ensure when it replaces `snapshot`.
+    pub fn write_file(&mut self, directory: &Directory) -> Result<()> {
+        let runs = septet_crypto::encode(&(&self.key_runs, &self.tag_runs));
+        if let Some(chunks) = &self.snapshot_chunks {
+            return chunks.write_file(directory, FILE_NAME, &runs);
+        }
+        let snapshot = septet_crypto::encode(&self.snapshot);
+        if snapshot.len() >= MIN_CHUNKED_SIZE {
+            self.snapshot_chunks = Some(ChunkList::write_content(directory, FILE_NAME, &snapshot, &runs)?);
+            return Ok(());
+        }
         let mut frame = Vec::new();
-        append_frame(&mut frame, MANIFEST_VERSION, |payload| append_value(payload, self));
-        directory.replace_file(FILE_NAME, &frame)
+        append_frame(&mut frame, MANIFEST_VERSION, |payload| payload.extend(snapshot.iter().chain(&runs)));
+        chunked_file::replace_file(directory, FILE_NAME, &frame, snapshot.len())
     }
 }

@@ -119,7 +119,7 @@ impl Tables {
         directory.sync_directory()?;
         let is_masked = Manifest::has_current_version(&directory, &genesis)?;
         Mask::enable_all(&directory, is_masked)?;
-        let manifest = open_manifest(&directory, &genesis)?;
+        let mut manifest = open_manifest(&directory, &genesis)?;
         if !is_masked {
             manifest.write_file(&directory)?;
         }
@@ -179,7 +179,8 @@ impl Tables {
         self.check_failure()?;
         let obsolete_files: Vec<_> =
             changes.into_iter().flat_map(|(index, change)| index.apply_change(change)).collect();
-        let next_manifest = Manifest {
+        let mut next_manifest = Manifest {
+            snapshot_chunks: manifest.snapshot_chunks.clone().filter(|_| snapshot.is_none()),
             snapshot: snapshot.unwrap_or_else(|| manifest.snapshot.clone()),
             key_runs: self.keys.list_runs(),
             tag_runs: self.tags.list_runs(),

@@ -204,7 +204,11 @@ impl Archiver {
             return Ok(None);
         }
         // The next snapshot may have replaced the description.
-        let Some(frame) = Description::read_frame(&tables.directory, checkpoint.height)? else { return Ok(None) };
+        let frame = match Description::read_frame(&tables.directory, checkpoint.height) {
+            Ok(Some(frame)) => frame,
+            Ok(None) | Err(StoreError::Corrupt { .. }) => return Ok(None),
+            Err(error) => return Err(error.into()),
+        };
         let Ok(Description { keys, .. }) = decode_frame(&frame, "") else { return Ok(None) };
         // An interrupted upload must not leave the header of the copy that it has overwritten.
         if !matches!(oldest, Lookup::Absent) {

@@ -2,10 +2,14 @@
 
 use super::{Disk, DiskFile};
 use crate::error::{Result, StoreError};
+use parking_lot::{Mutex, MutexGuard};
 use std::{io, ops::Range, sync::Arc};
 
 #[derive(Clone)]
-pub(crate) struct Directory(Arc<dyn Disk>);
+pub(crate) struct Directory {
+    disk: Arc<dyn Disk>,
+    chunk_lock: Arc<Mutex<()>>,
+}
 
 pub(crate) struct File {
     path: String,
@@ -14,30 +18,35 @@ pub(crate) struct File {
 
 impl Directory {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self(disk)
+        Self { disk, chunk_lock: Arc::default() }
+    }
+
+    /// Excludes the other threads that add or remove [chunks](crate::chunked_file).
+    pub fn lock_chunks(&self) -> MutexGuard<'_, ()> {
+        self.chunk_lock.lock()
     }
 
     pub fn get_path(&self, name: &str) -> String {
-        self.0.get_path().join(name).display().to_string()
+        self.disk.get_path().join(name).display().to_string()
     }
 
     pub fn list_files(&self) -> Result<Vec<String>> {
-        self.convert_error("", self.0.list_files())
+        self.convert_error("", self.disk.list_files())
     }
 
     pub fn open_file(&self, name: &str) -> Result<File> {
-        self.wrap_file(name, self.0.open_file(name))
+        self.wrap_file(name, self.disk.open_file(name))
     }
 
     pub fn open_file_if_exists(&self, name: &str) -> Result<Option<File>> {
-        match self.0.open_file(name) {
+        match self.disk.open_file(name) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             result => self.wrap_file(name, result).map(Some),
         }
     }
 
     pub fn create_file(&self, name: &str) -> Result<File> {
-        self.wrap_file(name, self.0.create_file(name))
+        self.wrap_file(name, self.disk.create_file(name))
     }
 
     pub fn open_or_create_file(&self, name: &str) -> Result<File> {
@@ -47,22 +56,32 @@ impl Directory {
     /// Atomically and durably replaces the content of `name`. All existing names become durable first, so `bytes`
     /// may refer to them.
     pub fn replace_file(&self, name: &str, bytes: &[u8]) -> Result<()> {
+        let temporary_name = self.write_temporary_file(name, bytes)?;
+        self.sync_directory()?;
+        self.rename_file(&temporary_name, name)?;
+        self.sync_directory()
+    }
+
+    /// Writes and syncs `bytes` beside the file `name`, and returns the new file's name, which is not yet durable.
+    pub fn write_temporary_file(&self, name: &str, bytes: &[u8]) -> Result<String> {
         let temporary_name = format!("{name}.tmp");
         let file = self.open_or_create_file(&temporary_name)?;
         file.write_at(0, bytes)?;
         file.set_size(bytes.len() as u64)?;
         file.sync_data()?;
-        self.sync_directory()?;
-        self.convert_error(name, self.0.rename_file(&temporary_name, name))?;
-        self.sync_directory()
+        Ok(temporary_name)
+    }
+
+    pub fn rename_file(&self, name: &str, new_name: &str) -> Result<()> {
+        self.convert_error(new_name, self.disk.rename_file(name, new_name))
     }
 
     pub fn remove_file(&self, name: &str) -> Result<()> {
-        self.convert_error(name, self.0.remove_file(name))
+        self.convert_error(name, self.disk.remove_file(name))
     }
 
     pub fn sync_directory(&self) -> Result<()> {
-        self.convert_error("", self.0.sync_directory())
+        self.convert_error("", self.disk.sync_directory())
     }
 
     fn wrap_file(&self, name: &str, result: io::Result<Box<dyn DiskFile>>) -> Result<File> {
@@ -95,6 +114,10 @@ impl File {
         let mut bytes = vec![0; size];
         self.read_at(offset, &mut bytes)?;
         Ok(bytes)
+    }
+
+    pub fn read_all(&self) -> Result<Vec<u8>> {
+        self.read_bytes(0, self.get_size()? as usize)
     }
 
     pub fn write_at(&self, offset: u64, bytes: &[u8]) -> Result<()> {

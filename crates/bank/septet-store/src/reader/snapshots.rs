@@ -4,7 +4,6 @@ use super::view::{Answer, CertifiedView, ReadResult, require_certified};
 use crate::{
     Backfill, Reader, SnapshotBuilder,
     error::{Result, StoreError},
-    frame::has_valid_checksum,
     index::IndexEntry,
     snapshot::{Description, encode_key_page, read_key_entries},
 };
@@ -71,11 +70,12 @@ impl Answer for GetSnapshotPart {
         let tables = &view.tables;
         let part = match self.clone() {
             Self::Description { height, offset } => {
-                // A damaged description must not make this bank look faulty.
-                let frame =
-                    Description::read_frame(&tables.directory, height)?.filter(|frame| has_valid_checksum(frame));
-                let frame = frame.ok_or(QueryError::HistoryUnavailable)?;
-                frame.get(offset as usize..).map(|rest| rest[..rest.len().min(RESULT_SIZE_TARGET)].to_vec())
+                let range = offset as usize..(offset as usize).saturating_add(RESULT_SIZE_TARGET);
+                match Description::read_frame_range(&tables.directory, height, range) {
+                    // A damaged description must not make this bank look faulty.
+                    Ok(None) | Err(StoreError::Corrupt { .. }) => return Err(QueryError::HistoryUnavailable.into()),
+                    result => result?.filter(|bytes| !bytes.is_empty()),
+                }
             }
             Self::Keys { first_key, last_key, values } => view
                 .read_key_entries(first_key..=last_key, values.clone())?

@@ -83,9 +83,8 @@ fn save_description(
     if !is_committed {
         return Err(AnswerError::NotCommitted("snapshot description").into());
     }
-    let file_name = format_file_name(height);
-    let description = decode_frame(frame, &directory.get_path(&file_name))?;
-    directory.replace_file(&file_name, frame)?;
+    let description: Description = decode_frame(frame, &directory.get_path(&format_file_name(height)))?;
+    description.write_frame(directory, frame)?;
     Ok(description)
 }
 

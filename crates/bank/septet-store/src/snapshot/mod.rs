@@ -23,6 +23,7 @@ pub use task::InstallTask;
 pub(crate) use task::list_query_ranges;
 
 use crate::{
+    chunked_file,
     disk::Directory,
     error::{Result, StoreError},
     frame::{decode_frame, decode_payload, encode_frame},
@@ -30,6 +31,7 @@ use crate::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, Hasher};
 use septet_ledger::Height;
+use std::ops::Range;
 
 const FILE_PREFIX: &str = "snapshot.";
 
@@ -49,8 +51,12 @@ impl Description {
     }
 
     pub fn read_frame(directory: &Directory, height: Height) -> Result<Option<Vec<u8>>> {
-        let file = directory.open_file_if_exists(&format_file_name(height))?;
-        file.map(|file| file.read_bytes(0, file.get_size()? as usize)).transpose()
+        Self::read_frame_range(directory, height, 0..usize::MAX)
+    }
+
+    /// Returns the bytes of the frame within `range`, or fewer if it ends earlier. Damage is an error.
+    pub fn read_frame_range(directory: &Directory, height: Height, range: Range<usize>) -> Result<Option<Vec<u8>>> {
+        chunked_file::read_frame_range(directory, &format_file_name(height), range)
     }
 
     pub fn read_file(directory: &Directory, height: Height) -> Result<Self> {
@@ -64,8 +70,14 @@ impl Description {
     /// Writes the description durably, and returns its digest and its size.
     pub fn write_file(&self, directory: &Directory) -> Result<(Digest, u64)> {
         let frame = encode_frame(self);
-        directory.replace_file(&format_file_name(self.height), &frame)?;
+        self.write_frame(directory, &frame)?;
         Ok((Self::hash_frame(&frame), frame.len() as u64))
+    }
+
+    /// Writes `frame`, which is the encoding of this description. That of a base state stays one file, for hard links.
+    fn write_frame(&self, directory: &Directory, frame: &[u8]) -> Result<()> {
+        let state_size = if self.height == Height::ZERO { 0 } else { self.state.len() };
+        chunked_file::replace_file(directory, &format_file_name(self.height), frame, state_size)
     }
 
     pub fn decode_state<T: BorshDeserialize>(&self, directory: &Directory) -> Result<T> {

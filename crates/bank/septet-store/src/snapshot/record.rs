@@ -73,6 +73,7 @@ pub(crate) fn open_manifest(directory: &Directory, genesis: &Genesis) -> Result<
         if install.is_complete() && is_current(&manifest) && has_no_later_block {
             let snapshot: Snapshot = Description::read_file(directory, install.height)?.decode_state(directory)?;
             let start = std::mem::replace(&mut manifest.snapshot, snapshot);
+            manifest.snapshot_chunks = None;
             let start = Gap::read_file(directory)?.map_or(start, |gap| gap.start);
             Gap::new(start, &manifest.snapshot).write_file(directory)?;
             manifest.key_runs.extend(install.list_runs().cloned());

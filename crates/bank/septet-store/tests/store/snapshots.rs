@@ -391,3 +391,30 @@ fn serves_the_recent_tiles_before_the_blocks_of_the_gap() {
     }
     assert!(!bank.store.get_reader().has_gap() && read_streams(&bank.disk) == read_streams(&peer.disk));
 }
+
+#[test]
+fn writes_a_large_freeze_list_once_and_installs_it() {
+    let mut peer = TestBank::with_escrow_key();
+    peer.assert_accepted(&peer.create_freeze(0, 1_000..51_000));
+    let list_chunks = |bank: &TestBank| {
+        let names = bank.disk.list_files().unwrap().into_iter().filter(|name| name.starts_with("state."));
+        std::collections::BTreeSet::from_iter(names)
+    };
+    let old_chunks = list_chunks(&peer);
+    for first_index in [0, 20, 40] {
+        peer.commit_block(1, peer.create_payments(first_index..first_index + 20));
+    }
+    let certified = certify_snapshot(&peer);
+    // The manifest and the description each have their own first and last chunks.
+    let new_count = list_chunks(&peer).difference(&old_chunks).count();
+    assert!(old_chunks.len() >= 8 && (2..=6).contains(&new_count), "{new_count} chunks are new");
+    assert!(peer.disk.open_file("manifest").unwrap().get_size().unwrap() < 4_096);
+
+    peer.commit_block(1, peer.create_payments(60..61));
+    let bank = catch_up(TestBank::at_genesis(), &peer, &certified).unwrap();
+    fill_gap(&bank, &peer).unwrap();
+    for bank in [bank, peer] {
+        let bank = TestBank::open(bank.disk.copy_after_power_loss(), &bank.genesis).unwrap();
+        assert_eq!(bank.store.get_state().freezes.get_tree().account_count(), 50_000);
+    }
+}
