@@ -1,6 +1,6 @@
 //! The keys, tags and ciphertexts with which five banks can list one account's operations of one month.
 
-use crate::poseidon::{Domain, WIDTH_5, absorb, hash};
+use crate::poseidon::{Domain, WIDTH_5, absorb, hash, hash_many};
 use crate::{
     AccountId, Amount, DecodeError, EscrowPoint, EscrowRandomness, FieldElement, MAX_NOTE_COUNT, Month,
     NOTE_TREE_DEPTH, Scalar, Subaccount, TracingTag,
@@ -8,7 +8,7 @@ use crate::{
 use ff::Field;
 use jubjub::{AffinePoint, ExtendedPoint};
 use rand_core::CryptoRng;
-use zeroize::ZeroizeOnDrop;
+use zeroize::{ZeroizeOnDrop, Zeroizing};
 
 /// The width of a position in the note tree.
 pub const POSITION_BITS: usize = 2 * NOTE_TREE_DEPTH;
@@ -101,6 +101,15 @@ impl TracingKey {
         TracingTag(hash(Domain::TracingTag, &[self.0, subaccount, index.into(), FieldElement::ZERO]))
     }
 
+    /// Returns [`Self::derive_tag`] of each key, subaccount and index, several times faster than one by one.
+    pub fn derive_tags<'a>(inputs: impl IntoIterator<Item = (&'a Self, Subaccount, u64)>) -> Vec<TracingTag> {
+        let to_elements = |(key, subaccount, index): (&Self, Subaccount, u64)| {
+            [key.0, u64::from(subaccount.get()).into(), index.into(), FieldElement::ZERO]
+        };
+        let inputs = Zeroizing::new(Vec::from_iter(inputs.into_iter().map(to_elements)));
+        hash_many(Domain::TracingTag, &inputs).into_iter().map(TracingTag).collect()
+    }
+
     /// Encrypts the positions of the notes that the operation with `ephemeral_key` absorbs, dummies included.
     pub fn encrypt_positions<const NOTE_COUNT: usize, const ELEMENT_COUNT: usize>(
         &self,
@@ -181,6 +190,10 @@ mod tests {
         let month_point = month_secret.derive_shared_point(&secret.derive_tracing_point());
         let court_key = TracingKey::derive(&month_point, account, month);
         assert_eq!(court_key.derive_tag(Subaccount::MAIN, 3), owner_key.derive_tag(Subaccount::MAIN, 3));
+        assert_eq!(
+            TracingKey::derive_tags([(&court_key, Subaccount::MAIN, 3)]),
+            [owner_key.derive_tag(Subaccount::MAIN, 3)]
+        );
         let expected = [Some(0), Some(1), None, Some(DUMMY_POSITION - 1), Some(5), Some(1 << 41), Some(7)];
         assert_eq!(court_key.decrypt_positions(&ephemeral_key, &position_ciphertext), Ok(expected));
         assert_eq!(court_key.decrypt_balance(&balance_point, balance_ciphertext), Ok(Amount::MAX));

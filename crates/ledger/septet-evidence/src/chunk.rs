@@ -23,7 +23,7 @@ pub fn is_target_of(kind: OrderKind, label: &TargetLabel) -> bool {
     match kind {
         OrderKind::Reveal => matches!(label, TargetLabel::Payment(_)),
         OrderKind::Identify => matches!(label, TargetLabel::Account(_)),
-        OrderKind::Freeze | OrderKind::Unfreeze => false,
+        _ => false,
     }
 }
 

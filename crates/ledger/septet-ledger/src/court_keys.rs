@@ -29,7 +29,7 @@ impl CourtKeys {
 
     /// Checks that `order` names no court key, or a key that is registered for exactly its court.
     pub fn check_order(&self, order: &Order) -> Result<(), Rejection> {
-        let court_key = order.get_disclosure().and_then(|disclosure| disclosure.recipients.court_key);
+        let court_key = order.get_recipients().and_then(|recipients| recipients.court_key);
         let is_registered = |key| self.courts_by_key.get(&key) == Some(&order.case.court);
         require(court_key.is_none_or(is_registered), Rejection::UnknownCourtKey)
     }

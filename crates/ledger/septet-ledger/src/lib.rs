@@ -31,6 +31,7 @@ mod revocation;
 mod rule_version;
 mod service_directory;
 mod snapshot;
+mod tracing;
 pub mod view;
 mod withdrawal_claim;
 
@@ -71,6 +72,7 @@ pub use service_directory::{
     KeySchedule, KeyTree, RelayEntry, ScheduledKey, ServiceDirectory, VerifiedDirectory,
 };
 pub use snapshot::{CertifiedSnapshot, SnapshotId};
+pub use tracing::{MAX_BALANCE_ACCOUNTS, MAX_STATEMENT_ACCOUNTS, StatementScope, derive_month_id};
 pub use withdrawal_claim::{ReturnClaim, WithdrawalClaim};
 
 /// A court order with the approvals that commit it.

@@ -1,8 +1,8 @@
 //! The operations that the ledger orders.
 
 use crate::{
-    AccountBody, ApprovedOrder, ApprovedResolution, AuditAnchor, Committee, PaymentBody, ResolutionAction, RuleVersion,
-    Sequence, SweepBody,
+    AccountBody, ApprovedOrder, ApprovedResolution, AuditAnchor, Committee, OrderKind, PaymentBody, ResolutionAction,
+    RuleVersion, Sequence, SweepBody,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
@@ -155,7 +155,11 @@ impl Operation {
     /// Returns the first rule version under which execution can accept the operation.
     pub fn get_min_rule_version(&self) -> RuleVersion {
         match self {
-            Self::Payment(_) | Self::Order(_) => RuleVersion::V1,
+            Self::Payment(_) => RuleVersion::V1,
+            Self::Order(order) => match order.content.get_kind() {
+                OrderKind::Freeze | OrderKind::Unfreeze | OrderKind::Reveal | OrderKind::Identify => RuleVersion::V1,
+                _ => RuleVersion::V4,
+            },
             Self::Account(_) | Self::Sweep(_) => RuleVersion::V4,
             Self::Bank(signed_action) => match signed_action.action {
                 BankAction::Register(_)

@@ -1,6 +1,6 @@
 //! Court orders.
 
-use crate::Approvable;
+use crate::{Approvable, MAX_BALANCE_ACCOUNTS, MAX_STATEMENT_ACCOUNTS, StatementScope};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, BankId, Digest, LedgerId, MAX_FAULTY_BANKS, OrderId, hash_value};
 use septet_escrow::{CHUNK_SIZE, ResultPublicKey};
@@ -25,7 +25,7 @@ pub struct CaseReference {
     pub case_number: String,
 }
 
-/// Who may read the result of a reveal or identify order.
+/// Who may read the result of a reveal, identify or statement order.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Recipients {
     /// Banks that receive shares under their result keys.
@@ -57,6 +57,10 @@ pub enum OrderAction {
     Reveal(Disclosure),
     /// Decrypts the identity records of accounts.
     Identify(Disclosure),
+    /// Finds and decrypts the payments of accounts in a period.
+    Statement(StatementScope),
+    /// Decrypts the balances that `accounts` have at this order's entry, for every bank.
+    Balances { accounts: BTreeSet<AccountId> },
 }
 
 /// The kind of an [`OrderAction`].
@@ -68,6 +72,8 @@ pub enum OrderKind {
     Unfreeze,
     Reveal,
     Identify,
+    Statement,
+    Balances,
 }
 
 impl fmt::Display for OrderKind {
@@ -91,6 +97,9 @@ pub enum OrderError {
     /// Two banks could suppress the result.
     #[error("the order has {0} recipient banks and no court key, expected at least {MIN_RECIPIENT_BANKS} banks")]
     TooFewRecipients(usize),
+    /// A statement's period contains no time.
+    #[error("the period starts at {start_ms} ms and ends at {end_ms} ms, expected a later end")]
+    EmptyPeriod { start_ms: u64, end_ms: u64 },
 }
 
 /// The whole content of a court order.
@@ -130,6 +139,8 @@ impl Order {
             OrderAction::Unfreeze { .. } => OrderKind::Unfreeze,
             OrderAction::Reveal(_) => OrderKind::Reveal,
             OrderAction::Identify(_) => OrderKind::Identify,
+            OrderAction::Statement(_) => OrderKind::Statement,
+            OrderAction::Balances { .. } => OrderKind::Balances,
         }
     }
 
@@ -137,7 +148,15 @@ impl Order {
     pub fn get_disclosure(&self) -> Option<&Disclosure> {
         match &self.action {
             OrderAction::Reveal(disclosure) | OrderAction::Identify(disclosure) => Some(disclosure),
-            OrderAction::Freeze { .. } | OrderAction::Unfreeze { .. } => None,
+            _ => None,
+        }
+    }
+
+    /// Returns the recipients, if the order names who may read its result.
+    pub fn get_recipients(&self) -> Option<&Recipients> {
+        match &self.action {
+            OrderAction::Statement(scope) => Some(&scope.recipients),
+            _ => self.get_disclosure().map(|disclosure| &disclosure.recipients),
         }
     }
 
@@ -146,6 +165,9 @@ impl Order {
         match &self.action {
             OrderAction::Freeze { accounts } => accounts.len(),
             OrderAction::Unfreeze { .. } => 1,
+            OrderAction::Statement(StatementScope { accounts, .. }) | OrderAction::Balances { accounts } => {
+                accounts.len()
+            }
             OrderAction::Reveal(disclosure) | OrderAction::Identify(disclosure) => disclosure.target_count as usize,
         }
     }
@@ -162,19 +184,27 @@ impl Order {
             OrderKind::Freeze => MAX_FREEZE_ACCOUNTS,
             OrderKind::Unfreeze => 1,
             OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
+            OrderKind::Statement => MAX_STATEMENT_ACCOUNTS,
+            OrderKind::Balances => MAX_BALANCE_ACCOUNTS,
         };
         if !(1..=limit).contains(&count) {
             return Err(OrderError::TargetCount { count, limit });
         }
-        let Some(Disclosure { chunk_digests, recipients, .. }) = self.get_disclosure() else {
-            return Ok(());
-        };
-        let (actual, expected) = (chunk_digests.len(), count.div_ceil(CHUNK_SIZE));
-        if actual != expected {
-            return Err(OrderError::ChunkCount { actual, expected });
+        if let Some(Disclosure { chunk_digests, .. }) = self.get_disclosure() {
+            let (actual, expected) = (chunk_digests.len(), count.div_ceil(CHUNK_SIZE));
+            if actual != expected {
+                return Err(OrderError::ChunkCount { actual, expected });
+            }
         }
-        if recipients.court_key.is_none() && recipients.banks.len() < MIN_RECIPIENT_BANKS {
-            return Err(OrderError::TooFewRecipients(recipients.banks.len()));
+        if let OrderAction::Statement(StatementScope { start_ms, end_ms, .. }) = self.action
+            && start_ms >= end_ms
+        {
+            return Err(OrderError::EmptyPeriod { start_ms, end_ms });
+        }
+        if let Some(Recipients { banks, court_key: None }) = self.get_recipients()
+            && banks.len() < MIN_RECIPIENT_BANKS
+        {
+            return Err(OrderError::TooFewRecipients(banks.len()));
         }
         Ok(())
     }

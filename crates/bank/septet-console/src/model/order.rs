@@ -114,7 +114,7 @@ impl OrderRequest {
 pub fn has_result(kind: OrderKind) -> bool {
     match kind {
         OrderKind::Reveal | OrderKind::Identify => true,
-        OrderKind::Freeze | OrderKind::Unfreeze => false,
+        OrderKind::Freeze | OrderKind::Unfreeze | OrderKind::Statement | OrderKind::Balances => false,
     }
 }
 

@@ -6,6 +6,7 @@ mod fetched;
 mod history;
 mod index_repair;
 mod snapshots;
+mod tracing;
 mod view;
 mod wallet;
 

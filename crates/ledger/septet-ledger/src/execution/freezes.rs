@@ -124,7 +124,10 @@ impl FreezeState {
                 let is_queued = orders.queue.get(id).is_some_and(|(_, order)| is_liftable(&order.content));
                 (is_queued && !orders.lifted_in_queue.contains(id)).then_some(true).ok_or(Rejection::UnknownFreeze)
             }
-            OrderAction::Reveal(_) | OrderAction::Identify(_) => Ok(false),
+            OrderAction::Reveal(_)
+            | OrderAction::Identify(_)
+            | OrderAction::Statement(_)
+            | OrderAction::Balances { .. } => Ok(false),
         }
     }
 
@@ -133,7 +136,10 @@ impl FreezeState {
         match &order.content.action {
             OrderAction::Freeze { accounts } => orders.queued_account_count += accounts.len() as u64,
             OrderAction::Unfreeze { freeze_order_id } => _ = orders.lifted_in_queue.insert(*freeze_order_id),
-            OrderAction::Reveal(_) | OrderAction::Identify(_) => {}
+            OrderAction::Reveal(_)
+            | OrderAction::Identify(_)
+            | OrderAction::Statement(_)
+            | OrderAction::Balances { .. } => {}
         }
         orders.queue.insert(order_id, (orders.queue.len() as u64, Arc::new(order.clone())));
     }

@@ -4,7 +4,7 @@
 //! new shares replace the old ones together. Every monthly key is therefore always shared in the current key epoch.
 
 use super::{CompletedEpoch, KeyState, LedgerState, MonthSchedule, OpenEpoch, state::require};
-use crate::{Height, Rejection, Sequence, compute_month};
+use crate::{Height, Rejection, Sequence, compute_month, derive_month_id};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, KeyEpoch, LedgerId, Month, MonthKey, hash_value};
 use septet_escrow::{DealingContext, EscrowKeySet};
@@ -110,7 +110,7 @@ fn derive_context(
     month: Month,
     previous_key_set: Option<EscrowKeySet>,
 ) -> DealingContext {
-    let ledger_id = LedgerId(hash_value("septet/month-dealing/v1", &(epoch_context.ledger_id, month)));
+    let ledger_id = derive_month_id(epoch_context.ledger_id, month);
     DealingContext { ledger_id, previous_key_set, ..*epoch_context }
 }
 
@@ -130,6 +130,18 @@ impl LedgerState {
     /// Once the anchor exists, the result never changes.
     pub fn find_month_key(&self, anchor_time_ms: u64) -> Option<(Month, &MonthKey)> {
         self.extension.month_keys.schedule.find_month_key(anchor_time_ms)
+    }
+
+    /// Returns the key set in `epoch` of the key that a share chunk names by `key_id`: the escrow key by the ledger's id,
+    /// or a monthly key by [`derive_month_id`]. The state has the monthly key sets of the current epoch only.
+    pub(super) fn find_key_set(&self, key_id: LedgerId, epoch: KeyEpoch) -> Option<&EscrowKeySet> {
+        let ledger_id = self.checkpoint.ledger_id;
+        if key_id == ledger_id {
+            return self.keys.get_key_set(epoch);
+        }
+        let mut sharings = self.extension.month_keys.get_sharings().iter();
+        let sharing = sharings.find(|sharing| derive_month_id(ledger_id, sharing.month) == key_id)?;
+        (sharing.key_set.epoch == epoch).then_some(&sharing.key_set)
     }
 
     /// Applies a dealing of the key of `month`. [`Rejection::InvalidDealing`] is the only rejection that changes state.

@@ -58,7 +58,10 @@ impl LedgerState {
                 Arc::make_mut(&mut self.freezes).add_freeze(order_id, accounts, sequence, time_ms);
             }
             OrderAction::Unfreeze { freeze_order_id } => Arc::make_mut(&mut self.freezes).lift_freeze(freeze_order_id),
-            OrderAction::Reveal(_) | OrderAction::Identify(_) => {}
+            OrderAction::Reveal(_)
+            | OrderAction::Identify(_)
+            | OrderAction::Statement(_)
+            | OrderAction::Balances { .. } => {}
         }
         Arc::make_mut(&mut self.orders).push(OrderSummary { order_id, kind: order.get_kind(), sequence, time_ms });
     }
@@ -115,7 +118,7 @@ impl LedgerState {
         accuser: BankId,
         evidence: &BadShareEvidence,
     ) -> Result<Outcome, Rejection> {
-        let septet_escrow::ChunkHeader { bank, order_id, epoch, .. } = *evidence.get_header();
+        let septet_escrow::ChunkHeader { ledger_id: key_id, bank, order_id, epoch, .. } = *evidence.get_header();
         if let Some(blame) = self.blames.iter().find(|blame| (blame.bank, blame.order_id) == (bank, order_id)) {
             return Ok(Outcome::Duplicate { sequence: blame.sequence });
         }
@@ -135,10 +138,7 @@ impl LedgerState {
             require(is_attributable(), Rejection::InvalidEvidence)?;
         }
         let is_valid = self.orders.iter().any(|order| order.order_id == order_id)
-            && self
-                .keys
-                .get_key_set(epoch)
-                .is_some_and(|keys| evidence.verify(genesis.get_ledger_id(), keys, signer).is_ok());
+            && self.find_key_set(key_id, epoch).is_some_and(|keys| evidence.verify(key_id, keys, signer).is_ok());
         if !is_valid {
             self.blame_resume_times_ms[accuser.to_index()] = time_ms + BLAME_SUSPENSION_MS;
             return Err(Rejection::InvalidEvidence);

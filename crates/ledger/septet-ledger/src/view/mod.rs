@@ -8,6 +8,7 @@ mod bank;
 mod history;
 mod month_keys;
 mod payment_keys;
+mod tracing;
 mod wallet;
 
 pub use crate::execution::{
@@ -19,6 +20,7 @@ pub use bank::*;
 pub use history::*;
 pub use month_keys::*;
 pub use payment_keys::*;
+pub use tracing::*;
 pub use wallet::*;
 
 use crate::{ChainLink, Checkpoint, CourtKeys, LedgerEntry, Operation, RuleSchedule, Sequence};
@@ -156,6 +158,10 @@ define_queries! {
     GetMonthKeys -> CertifiedMonthKeys,
     GetMonthSchedule -> CertifiedMonthSchedule,
     GetFirstNotePosition -> u64,
+    FindOpenings -> Vec<Option<Sequence>>,
+    FindTags -> Vec<Option<Sequence>>,
+    FindLeafOrigins -> Vec<LeafOrigin>,
+    CountEntriesBefore -> u64,
 }
 
 impl Query {

@@ -1,13 +1,14 @@
 //! The revocation of orders, and the registry of court keys.
 
 use crate::memory_bank::MemoryBank;
-use septet_crypto::{BankId, Digest};
+use septet_crypto::{AccountId, BankId, Digest};
 use septet_escrow::{ResultPublicKey, ResultSecretKey};
 use septet_fixtures::*;
 use septet_ledger::{
-    BankAction, Disclosure, Operation, OrderAction, Recipients, Rejection, ResolutionAction, RuleVersion, SignedAction,
-    execution::Outcome,
+    BankAction, Disclosure, MAX_STATEMENT_ACCOUNTS, Operation, OrderAction, Recipients, Rejection, ResolutionAction,
+    RuleVersion, SignedAction, StatementScope, execution::Outcome,
 };
+use std::collections::BTreeSet;
 
 fn create_revocation(bank: &MemoryBank, signer: BankId, order: &Operation) -> Operation {
     let action = BankAction::RevokeOrder(bank.compute_order_id(order));
@@ -89,4 +90,29 @@ fn has_neither_rule_in_version_1() {
     bank.assert_rejected(&create_registration(&bank, "Court A", derive_court_key(101)), Rejection::InactiveRule);
     bank.assert_rejected(&create_revocation(&bank, BANK_1, &reveal), Rejection::InactiveRule);
     bank.assert_accepted(&reveal);
+}
+
+#[test]
+fn accepts_statement_and_balance_orders_from_version_4() {
+    let accounts = BTreeSet::from([AccountId(1.into())]);
+    let recipients = Recipients { banks: BankId::ALL.into(), court_key: None };
+    let scope = StatementScope { accounts: accounts.clone(), start_ms: 5, end_ms: 6, recipients };
+    let create_order = |bank: &MemoryBank, action| Operation::Order(add_approvals(bank.create_order(1, action)));
+    let [mut old_bank, mut bank] = [RuleVersion::V3, RuleVersion::V4].map(MemoryBank::with_escrow_key);
+    for action in [OrderAction::Statement(scope.clone()), OrderAction::Balances { accounts }] {
+        old_bank.assert_rejected(&create_order(&old_bank, action.clone()), Rejection::InactiveRule);
+        bank.assert_accepted(&create_order(&bank, action));
+    }
+
+    let too_many_accounts = (0..=MAX_STATEMENT_ACCOUNTS as u64).map(|number| AccountId(number.into())).collect();
+    let [one_bank, unregistered_court] =
+        [None, Some(derive_court_key(1))].map(|court_key| Recipients { banks: [BANK_1].into(), court_key });
+    for (scope, rejection) in [
+        (StatementScope { end_ms: 5, ..scope.clone() }, Rejection::InvalidOrder),
+        (StatementScope { accounts: too_many_accounts, ..scope.clone() }, Rejection::InvalidOrder),
+        (StatementScope { recipients: one_bank, ..scope.clone() }, Rejection::InvalidOrder),
+        (StatementScope { recipients: unregistered_court, ..scope }, Rejection::UnknownCourtKey),
+    ] {
+        bank.assert_rejected(&create_order(&bank, OrderAction::Statement(scope)), rejection);
+    }
 }

@@ -41,7 +41,7 @@ fn format_fields(fields: &[(&str, String)]) -> String {
 fn get_sequence_label(kind: OrderKind) -> &'static str {
     match kind {
         OrderKind::Freeze => "Cutoff",
-        OrderKind::Unfreeze | OrderKind::Reveal | OrderKind::Identify => "Sequence number",
+        _ => "Sequence number",
     }
 }
 

@@ -91,7 +91,10 @@ impl<'a> OrderChecker<'a> {
                     self.cutoffs.entry(account).or_default().retain(|cutoff| *cutoff != lifted_cutoff);
                 }
             }
-            OrderAction::Reveal(_) | OrderAction::Identify(_) => {}
+            OrderAction::Reveal(_)
+            | OrderAction::Identify(_)
+            | OrderAction::Statement(_)
+            | OrderAction::Balances { .. } => {}
         }
     }
 

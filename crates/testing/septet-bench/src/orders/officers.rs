@@ -141,7 +141,7 @@ impl Officers {
         let order_id = record.order_id.context("the order was not proposed")?;
         let _permit = match record.kind {
             OrderKind::Freeze | OrderKind::Unfreeze => Some(self.poll_permits[bank.to_index()].acquire().await?),
-            OrderKind::Reveal | OrderKind::Identify => None,
+            OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement | OrderKind::Balances => None,
         };
         let poll = async || {
             let detail = self.get_maker(bank).get_order(order_id).await?;

@@ -294,6 +294,7 @@ impl Console {
                 }
                 labels.is_empty()
             }
+            OrderAction::Statement(_) | OrderAction::Balances { .. } => false,
             OrderAction::Reveal(_) | OrderAction::Identify(_) if labels.len() != order.count_targets() => false,
             OrderAction::Reveal(disclosure) | OrderAction::Identify(disclosure) => {
                 let outcomes = resolve_targets(self.get_validator(), labels).await.map_err(to_ledger_error)?;

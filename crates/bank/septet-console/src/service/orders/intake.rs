@@ -300,6 +300,11 @@ impl Console {
             OrderKind::Unfreeze => return Ok((parse_unfreeze(&request.targets)?, TargetList::default())),
             OrderKind::Freeze => MAX_FREEZE_ACCOUNTS,
             OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
+            kind @ (OrderKind::Statement | OrderKind::Balances) => {
+                return Err(
+                    ErrorCode::InvalidInput.with_message(format_args!("the console takes no order of kind {kind}"))
+                );
+            }
         };
         let mut targets = block_in_place(|| TargetList::read(request))?;
         let count = targets.labels.len();

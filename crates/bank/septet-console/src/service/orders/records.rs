@@ -93,7 +93,7 @@ impl Console {
         let recipients = order.get_disclosure().map(|disclosure| &disclosure.recipients);
         let lifts = match &order.action {
             OrderAction::Unfreeze { freeze_order_id } => Some(freeze_order_id.to_string()),
-            OrderAction::Freeze { .. } | OrderAction::Reveal(_) | OrderAction::Identify(_) => None,
+            _ => None,
         };
         let [court, case_number] =
             [&order.case.court, &order.case.case_number].map(|text| text.replace(is_control_character, "\u{fffd}"));

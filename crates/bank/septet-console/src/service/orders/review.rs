@@ -65,7 +65,7 @@ impl Console {
                 review.unregistered_count = statuses.iter().filter(|status| !status.is_registered).count();
                 review.still_frozen_count = statuses.iter().filter(has_other_freeze).count();
             }
-            OrderKind::Reveal | OrderKind::Identify => {
+            OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement | OrderKind::Balances => {
                 let Some(court_key) = order.get_court_key().filter(|_| order.is_open()) else { return Ok(()) };
                 match self.check_court_key(&order.court, court_key).await {
                     Err(error) if error.code == ErrorCode::InvalidInput => review.court_key_error = Some(error.message),

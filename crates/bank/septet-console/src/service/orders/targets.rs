@@ -112,7 +112,7 @@ pub(super) fn build_action(
     tokio::task::block_in_place(|| match kind {
         OrderKind::Reveal => OrderAction::Reveal(Disclosure::new(resolved_targets, recipients)),
         OrderKind::Identify => OrderAction::Identify(Disclosure::new(resolved_targets, recipients)),
-        OrderKind::Freeze | OrderKind::Unfreeze => OrderAction::Freeze { accounts: select_accounts(labels).collect() },
+        _ => OrderAction::Freeze { accounts: select_accounts(labels).collect() },
     })
 }
 
@@ -147,7 +147,7 @@ impl TargetList {
     pub fn read(request: &OrderRequest) -> Result<Self> {
         let format = match request.kind {
             OrderKind::Reveal => &REFERENCE_FORMAT,
-            OrderKind::Freeze | OrderKind::Identify | OrderKind::Unfreeze => &ACCOUNT_FORMAT,
+            _ => &ACCOUNT_FORMAT,
         };
         let mut list = Table::read(&request.targets)?.extract_list(format, request.column.as_deref())?;
         let mut targets = Self {

@@ -29,6 +29,10 @@ fn describe_kind(kind: OrderKind) -> (&'static str, &'static str) {
         OrderKind::Identify => ("Identify account holders", "Decrypts the identity record of each listed account."),
         OrderKind::Freeze => ("Freeze accounts", "Stops the listed accounts from paying. They can still receive."),
         OrderKind::Unfreeze => ("Lift a freeze", "Ends one earlier freeze order."),
+        OrderKind::Statement => {
+            ("Disclose account statements", "Finds and decrypts the payments of the listed accounts in a period.")
+        }
+        OrderKind::Balances => ("Disclose balances", "Decrypts the balance of each listed account, and no payment."),
     }
 }
 
@@ -82,7 +86,10 @@ fn render_target_inputs(intake: &Intake, kind: OrderKind) -> Markup {
     let (limit, syntax) = match kind {
         OrderKind::Reveal => (MAX_DISCLOSURE_TARGETS, "References such as P1042-7F3A9C2B"),
         OrderKind::Identify => (MAX_DISCLOSURE_TARGETS, "Account ids or addresses"),
-        OrderKind::Freeze | OrderKind::Unfreeze => (MAX_FREEZE_ACCOUNTS, "Account ids or addresses"),
+        OrderKind::Statement => (septet_ledger::MAX_STATEMENT_ACCOUNTS, "Account ids or addresses"),
+        OrderKind::Freeze | OrderKind::Unfreeze | OrderKind::Balances => {
+            (MAX_FREEZE_ACCOUNTS, "Account ids or addresses")
+        }
     };
     let file_label = "Upload a text, CSV or XLSX file";
     html! {

@@ -104,8 +104,10 @@ async fn start_intake(Extension(store): Store, session: Session) -> Result<Respo
                 .fields
                 .set_text("targets", format_accounts(accounts.iter().map(|account| account.account_id).collect()));
         }
-        Ok(OrderKind::Freeze) => {}
-        Ok(OrderKind::Reveal | OrderKind::Identify) => intake.fields.set_text("recipient", session.console.bank),
+        Ok(OrderKind::Freeze | OrderKind::Balances) => {}
+        Ok(OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement) => {
+            intake.fields.set_text("recipient", session.console.bank)
+        }
     }
     render_form(&session, &store, &intake)
 }

@@ -71,7 +71,10 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
         (OrderStatus::Committed, OrderKind::Unfreeze) => {
             format!("The freeze was lifted at {time}. Accounts that another freeze covers stay frozen.")
         }
-        (OrderStatus::Committed, OrderKind::Reveal | OrderKind::Identify) => {
+        (
+            OrderStatus::Committed,
+            OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement | OrderKind::Balances,
+        ) => {
             if session.console.is_recipient(order) {
                 "Every row has been decrypted and verified.".into()
             } else {

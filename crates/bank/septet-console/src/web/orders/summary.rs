@@ -16,7 +16,7 @@ use crate::{
 
 pub fn get_target_noun(kind: OrderKind) -> &'static str {
     match kind {
-        OrderKind::Freeze | OrderKind::Identify => "account",
+        OrderKind::Freeze | OrderKind::Identify | OrderKind::Statement | OrderKind::Balances => "account",
         OrderKind::Unfreeze => "freeze",
         OrderKind::Reveal => "payment",
     }
@@ -29,6 +29,8 @@ pub fn describe_scope(kind: OrderKind, target_count: usize) -> String {
         OrderKind::Unfreeze => "Lift",
         OrderKind::Reveal => "Reveal",
         OrderKind::Identify => "Identify",
+        OrderKind::Statement => "Statement",
+        OrderKind::Balances => "Balances",
     };
     format!("{verb} {}", format_count(target_count, get_target_noun(kind)))
 }
