@@ -25,7 +25,7 @@ use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
     model::MAX_DOCUMENT_BYTES,
-    service::{Console, results::ExportedFile},
+    service::{Console, ExportedFile},
 };
 
 pub(crate) type ConsoleState = State<Arc<Console>>;

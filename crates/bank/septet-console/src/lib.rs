@@ -22,7 +22,9 @@ pub use client::ConsoleClient;
 pub use credentials::Credentials;
 pub use error::{ConsoleError, ErrorCode, Result};
 pub use process::run;
-pub use service::is_control_character;
-pub use service::orders::parse_account;
-pub use service::provisioning::{generate_totp_code, provision_officer, provision_test_officers};
+pub use service::{
+    intake::parse_account,
+    is_control_character,
+    officers::provisioning::{generate_totp_code, provision_officer, provision_test_officers},
+};
 pub use storage::{BackupManifest, create_backup, open_records, restore_backup};

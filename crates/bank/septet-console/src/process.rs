@@ -18,8 +18,9 @@ use tokio::time::timeout;
 use crate::{
     ErrorCode, Result, api,
     error::STORAGE_FAILURE,
-    http::{self, ConsoleState},
-    service::{Console, tokens::TokenKind},
+    http,
+    http::ConsoleState,
+    service::{Console, officers::TokenKind},
     web,
 };
 
@@ -46,7 +47,7 @@ async fn wait_for_reconciliation(State(console): ConsoleState, request: Request,
     if path.starts_with("/assets/") || timeout(MAX_RECONCILIATION_WAIT, console.reconciliation.wait()).await.is_ok() {
         return next.run(request).await;
     }
-    let error = console.get_outdated_rules_error().unwrap_or_else(|| {
+    let error = console.reconciler.get_outdated_rules_error().unwrap_or_else(|| {
         ErrorCode::Unavailable.with_message(
             "the console has started, and serves no request until it has compared its records with the ledger; that \
              needs this bank's validator and a quorum of banks",
@@ -67,10 +68,10 @@ async fn log_refused_access(State(console): ConsoleState, request: Request, next
     // The path of an invitation is a secret, and so can be a query, which has the search text.
     if response.status() == StatusCode::FORBIDDEN
         && !uri.path().starts_with("/enroll/")
-        && let Ok(officer) = console.authenticate_token(kind, &token)
+        && let Ok(officer) = console.officers.authenticate_token(kind, &token)
     {
         let path: String = uri.path().chars().take(MAX_LOGGED_PATH_LENGTH).collect();
-        console.log_view(&officer, "refuse_access", path, method.as_str())?;
+        console.audit_log.log_view(&officer, "refuse_access", path, method.as_str())?;
     }
     Ok(response)
 }
@@ -82,12 +83,12 @@ async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyh
 
     crate::storage::StorageKey::add_checksums(&directory.secrets)?;
     crate::storage::install_result_key(directory).await?;
-    let console = Arc::new(Console::open(context.child("console"), directory)?);
+    let console = Console::open(context.child("console"), directory)?;
     let weak_console = Arc::downgrade(&console);
     septet_config::set_readiness_check("rule_version", move || {
-        Some(weak_console.upgrade()?.get_outdated_rules_error()?.message)
+        Some(weak_console.upgrade()?.reconciler.get_outdated_rules_error()?.message)
     });
-    console.serve_peers(config.listen).await?;
+    console.peer_service.serve_peers(config.listen).await?;
     let router = api::create_router()
         .merge(web::create_router(console.clone()))
         .layer(from_fn_with_state(console.clone(), log_refused_access))
@@ -98,7 +99,7 @@ async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyh
 
     tracing::info!(address = %server.get_address(), "the console is listening");
     let start_work = async {
-        let anchor_delay = console.reconcile_at_start().await;
+        let anchor_delay = console.reconciler.reconcile_at_start().await;
         console.start_background_tasks(anchor_delay)?;
         tracing::info!("the console has reconciled with the ledger");
         let _ = console.reconciliation.set(());

@@ -5,6 +5,7 @@ mod customer;
 mod health;
 mod officer;
 mod order;
+mod order_status;
 mod result;
 
 pub use audit::*;
@@ -12,6 +13,7 @@ pub use customer::*;
 pub use health::*;
 pub use officer::*;
 pub use order::*;
+pub use order_status::*;
 pub use result::*;
 use serde::{Deserialize, Serialize};
 

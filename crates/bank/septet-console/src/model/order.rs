@@ -7,7 +7,7 @@ use septet_escrow::ResultPublicKey;
 use septet_ledger::{OrderKind, Recipients};
 use serde::{Deserialize, Serialize};
 
-use super::{Page, define_text_enum};
+use super::{OrderStatus, Page, define_text_enum};
 use crate::{
     ConsoleError,
     time::{DAY_MS, get_time_ms},
@@ -173,37 +173,6 @@ pub struct OrderPreview {
     pub overlaps: Page<Overlap>,
 }
 
-define_text_enum! {
-    /// The state of an order at one bank.
-    OrderStatus {
-        /// A maker has entered it. No other bank sees it until a checker approves.
-        Draft,
-        /// It has fewer than five approvals.
-        Pending,
-        /// It has five approvals and is being submitted to the ledger, which may refuse it for a temporary cause.
-        Approved,
-        /// It is in the ledger, and this bank is decrypting its result.
-        Collecting,
-        /// It is in the ledger, and any result for this bank is complete.
-        Committed,
-        /// Three or more banks have rejected it. It can still commit if some of them change their decisions.
-        Rejected,
-        /// Its proposer has withdrawn it. [`OrderReview::revocation_sequence`] tells whether that is final.
-        Withdrawn,
-        /// Its approval period has ended.
-        Expired,
-        /// The ledger can never accept it.
-        Failed,
-    }
-}
-
-impl OrderStatus {
-    /// Returns whether the order is being approved or executed.
-    pub fn is_in_progress(self) -> bool {
-        matches!(self, Self::Draft | Self::Pending | Self::Approved | Self::Collecting)
-    }
-}
-
 /// An order as the queue lists it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OrderRecord {
@@ -266,7 +235,7 @@ pub struct OrderRecord {
 impl OrderRecord {
     /// Returns whether the order still accepts decisions.
     pub fn is_open(&self) -> bool {
-        matches!(self.status, OrderStatus::Draft | OrderStatus::Pending | OrderStatus::Rejected)
+        self.status.is_open()
     }
 
     /// Returns the court's key, if the court receives the result directly.

@@ -7,6 +7,7 @@ use rusqlite::{
 
 use crate::{
     matching::{SearchPattern, derive_identity_key, derive_reference_key, format_identity_terms, format_text_terms},
+    model::{OrderFacts, OrderStatus},
     time::{format_time_with_seconds, get_time_ms},
 };
 
@@ -40,5 +41,37 @@ pub(super) fn register_functions(connection: &Connection) -> rusqlite::Result<()
     })?;
     connection
         .create_scalar_function("matches_id", 2, flags, |context| match_search(context, SearchPattern::matches_id))?;
-    connection.create_scalar_function("format_identity_terms", 1, flags, format_stored_identity)
+    connection.create_scalar_function("format_identity_terms", 1, flags, format_stored_identity)?;
+    register_status_functions(connection, flags)
+}
+
+fn get_status(context: &Context<'_>, index: usize) -> rusqlite::Result<OrderStatus> {
+    let status = context.get_raw(index).as_str()?.parse::<OrderStatus>();
+    status.map_err(|error| rusqlite::Error::UserFunctionError(error.into()))
+}
+
+/// Registers the rules of [`OrderStatus`].
+fn register_status_functions(connection: &Connection, flags: FunctionFlags) -> rusqlite::Result<()> {
+    connection.create_scalar_function("derive_status", 7, flags, |context| {
+        let facts = OrderFacts {
+            is_committed: context.get(0)?,
+            awaits_result: context.get(1)?,
+            is_refused: context.get(2)?,
+            is_withdrawn: context.get(3)?,
+            approval_count: context.get(4)?,
+            rejection_count: context.get(5)?,
+            is_draft: context.get(6)?,
+        };
+        Ok(facts.derive_status().to_string())
+    })?;
+    connection.create_scalar_function("is_open", 1, flags, |context| Ok(get_status(context, 0)?.is_open()))?;
+    connection.create_scalar_function("apply_expiry", 3, flags, |context| {
+        Ok(get_status(context, 0)?.apply_expiry(context.get(1)?, context.get(2)?).to_string())
+    })?;
+    connection.create_scalar_function("compute_progress_end", 2, flags, |context| {
+        Ok(get_status(context, 0)?.compute_progress_end(context.get(1)?))
+    })?;
+    connection.create_scalar_function("allows_transition", 2, flags, |context| {
+        Ok(get_status(context, 0)?.allows_transition(get_status(context, 1)?))
+    })
 }

@@ -20,6 +20,10 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     include_str!("schema/records_decisions.sql"),
     include_str!("schema/records_restarts.sql"),
     include_str!("schema/records_receipts.sql"),
+    include_str!("schema/records_order_status.sql"),
+    include_str!("schema/records_account_statements.sql"),
+    include_str!("schema/records_books.sql"),
+    include_str!("schema/records_persons.sql"),
 ];
 
 /// The steps of `content.sqlite`.
@@ -173,6 +177,45 @@ mod tests {
             let sql = "SELECT rowid FROM payout_search WHERE payout_search MATCH ?";
             assert_eq!(query_rows(&connection, sql, [word], |row| row.get::<_, u64>(0)).unwrap(), expected, "{word}");
         }
+    }
+
+    /// Inserts an order for each combination of facts under release 0.1.0, whose SQL computed the status.
+    fn create_all_orders(path: &std::path::Path) -> Connection {
+        let mut connection = open_database(path);
+        migrate_database(&mut connection, &RECORDS_STEPS[..1]).unwrap();
+        let sql = "WITH RECURSIVE numbers (n) AS (VALUES (0) UNION ALL SELECT n + 1 FROM numbers WHERE n < 8191)
+                   INSERT INTO orders (order_id, kind, proposer, court, case_number, document_hash, target_count,
+                       search_text, served_ms, deadline_ms, approval_count, rejection_count, is_recipient, is_draft,
+                       sequence, final_progress, ledger_rejection, withdrawal_reason, approval_deadline_ms)
+                   SELECT n, 'reveal', 1, '', '', '', 1, '', 0, 0, n & 7, n >> 3 & 7, n >> 6 & 1, n >> 7 & 1,
+                       nullif(n & 256, 0), nullif(n & 512, 0), nullif(n & 1024, 0), nullif(n & 2048, 0), (n & 4096) << 40
+                   FROM numbers";
+        connection.execute(sql, ()).unwrap();
+        connection
+    }
+
+    #[test]
+    fn keeps_status_of_every_order() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut connection = create_all_orders(&directory.path().join("test.sqlite"));
+        let sql = "SELECT order_id, status, unexpired_status, in_progress_until_ms FROM order_states ORDER BY 1";
+        let expected = read_rows(&connection, sql);
+        assert_eq!(read_rows(&connection, "SELECT DISTINCT status FROM order_states").len(), 9);
+        migrate_database(&mut connection, RECORDS_STEPS).unwrap();
+        assert!(read_rows(&connection, sql) == expected);
+    }
+
+    #[test]
+    fn refuses_to_revive_an_order() {
+        let directory = tempfile::tempdir().unwrap();
+        let mut connection = create_all_orders(&directory.path().join("test.sqlite"));
+        migrate_database(&mut connection, RECORDS_STEPS).unwrap();
+        for (status, column) in [("withdrawn", "withdrawal_reason"), ("failed", "ledger_rejection")] {
+            let sql = format!("UPDATE orders SET {column} = NULL WHERE unexpired_status = '{status}'");
+            let error = connection.execute(&sql, ()).unwrap_err().to_string();
+            assert!(error.contains(&format!("cannot change from {status} to ")), "{error}");
+        }
+        assert_eq!(connection.execute("UPDATE orders SET sequence = 1", ()).unwrap(), 8192);
     }
 
     #[test]

@@ -20,7 +20,7 @@ use crate::{
 pub(super) fn create_routes() -> Routes {
     Routes::new().route("/audit-log", get(show_log)).route("/audit-log/verify", post(verify_log)).route(
         "/audit-log/export",
-        get(async |session: Session| session.console.export_audit_log(&session.officer).await),
+        get(async |session: Session| session.console.audit_log.export_audit_log(&session.officer).await),
     )
 }
 
@@ -37,8 +37,11 @@ fn render_entry(entry: &AuditEntry) -> Markup {
 
 async fn show_log(mut session: Session, Query(query): Query<PageQuery>) -> Result<Markup> {
     let mut parameters = Fields::from_query(&session.uri);
-    let (page, last_number) =
-        session.console.list_audit_entries(&session.officer, &query, parameters.parse_field("last_entry").ok())?;
+    let (page, last_number) = session.console.audit_log.list_audit_entries(
+        &session.officer,
+        &query,
+        parameters.parse_field("last_entry").ok(),
+    )?;
     // Each view adds an entry, which would shift the other pages unless their links name the end of this list.
     parameters.set_text("last_entry", last_number);
     session.uri = format!("/audit-log?{}", parameters.to_query()).parse().map_err(anyhow::Error::from)?;
@@ -55,7 +58,7 @@ async fn show_log(mut session: Session, Query(query): Query<PageQuery>) -> Resul
 }
 
 async fn verify_log(Submission(session, _): Submission) -> Result<Markup> {
-    let AuditVerification { head, anchor, gaps } = session.console.verify_audit_log(&session.officer).await?;
+    let AuditVerification { head, anchor, gaps } = session.console.audit_log.verify_audit_log(&session.officer).await?;
     let content = html! {
         @for gap in &gaps {
             p.notice.error role="alert" {

@@ -40,7 +40,7 @@ struct FreezeCounts(Option<HashMap<AccountId, usize>>);
 
 impl FreezeCounts {
     async fn fetch(session: &Session, accounts: &[CustomerAccount]) -> Self {
-        let counts = session.console.count_freezes(accounts).await.ok();
+        let counts = session.console.customers.count_freezes(accounts).await.ok();
         Self(counts.map(|counts| accounts.iter().map(|account| account.account_id).zip(counts).collect()))
     }
 
@@ -84,7 +84,7 @@ pub(super) fn get_owner_name(account: &CustomerAccount) -> &str {
 /// Warns that a search by person can miss accounts.
 fn render_unidentified_notice(session: &Session) -> Result<Markup> {
     let query = PageQuery { limit: 1, ..PageQuery::default() };
-    let count = session.console.list_unidentified_accounts(&session.officer, &query)?.total_count;
+    let count = session.console.customers.list_unidentified_accounts(&session.officer, &query)?.total_count;
     Ok(html! { @if count > 0 {
         p.notice.warning {
             "The console has lost the identity records of " a href=(UNIDENTIFIED_PATH) { (format_count(count, "account")) }
@@ -107,7 +107,7 @@ async fn render_account_list(
 }
 
 async fn show_customers(session: Session, Query(query): Query<PageQuery>) -> Result<Markup> {
-    let page = session.console.find_customers(&session.officer, &query)?;
+    let page = session.console.customers.find_customers(&session.officer, &query)?;
     let list = render_account_list(&session, &query, &page, "This bank has not registered any customer yet.").await;
     let actions = html! {
         @if session.officer.has_permission(Permission::ServeCustomers) {
@@ -123,7 +123,7 @@ async fn show_customers(session: Session, Query(query): Query<PageQuery>) -> Res
 }
 
 async fn show_unidentified_accounts(session: Session, Query(query): Query<PageQuery>) -> Result<Markup> {
-    let page = session.console.list_unidentified_accounts(&session.officer, &query)?;
+    let page = session.console.customers.list_unidentified_accounts(&session.officer, &query)?;
     let list = render_account_list(&session, &query, &page, "Every account has its identity record.").await;
     let content = html! {
         p.lead { "Register each of these accounts again, with the details in the bank's files." }
@@ -178,9 +178,9 @@ async fn render_account(
     fields: &Fields,
     deposit: Option<&Result<DepositRecord>>,
 ) -> Result<Response> {
-    let account = session.console.get_customer(&session.officer, account_id)?;
-    let accounts = session.console.list_owner_accounts(&session.officer, &account)?;
-    let namesakes = session.console.list_namesake_accounts(&session.officer, &account)?;
+    let account = session.console.customers.get_customer(&session.officer, account_id)?;
+    let accounts = session.console.customers.list_owner_accounts(&session.officer, &account)?;
+    let namesakes = session.console.customers.list_namesake_accounts(&session.officer, &account)?;
     let freezes = FreezeCounts::fetch(session, &[&accounts[..], &namesakes].concat()).await;
     let error = deposit.and_then(|deposit| deposit.as_ref().err());
     let content = html! {

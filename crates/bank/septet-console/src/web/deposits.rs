@@ -12,7 +12,7 @@ use super::{
 use crate::{
     ConsoleError, ErrorCode, Result,
     model::{DepositOptions, DepositRecord, DepositRequest, PageQuery},
-    service::{CONFIRMATION_ADVICE, Permission},
+    service::{Permission, transfers::CONFIRMATION_ADVICE},
     time::format_time,
 };
 
@@ -24,7 +24,7 @@ pub(super) async fn make_deposit(session: &Session, account_id: AccountId, field
     let request = DepositRequest { reference: fields.get_text("reference").into(), account_id, amount };
     let options =
         DepositOptions { confirm_new_deposit: fields.is_checked("confirm_new_deposit"), wallet_address: None };
-    session.console.make_deposit(&session.officer, &request, options).await
+    session.console.transfers.make_deposit(&session.officer, &request, options).await
 }
 
 pub(super) fn render_deposit_notice(session: &Session, deposit: &DepositRecord) -> Markup {
@@ -42,7 +42,7 @@ pub(super) fn render_deposit_notice(session: &Session, deposit: &DepositRecord) 
 }
 
 fn render_requests(session: &Session, account_id: AccountId) -> Result<Markup> {
-    let requests = session.console.list_deposit_requests(&session.officer, account_id)?;
+    let requests = session.console.transfers.list_deposit_requests(&session.officer, account_id)?;
     let rows = html! {
         @for (request, rejection) in &requests { tr {
             td.nowrap { (format_time(request.created_ms)) }
@@ -65,7 +65,7 @@ pub(super) fn render_deposits(
     fields: &Fields,
     error: Option<&ConsoleError>,
 ) -> Result<Markup> {
-    let page = session.console.list_deposits(&session.officer, account_id, query)?;
+    let page = session.console.transfers.list_deposits(&session.officer, account_id, query)?;
     let currency = &session.console.genesis.currency;
     let render_cells = |deposit: &DepositRecord| {
         html! {

@@ -25,8 +25,7 @@ use crate::{
     model::Secret,
     service::{
         Console,
-        tokens::{TOKEN_BYTES, TokenKind},
-        totp,
+        officers::{TOKEN_BYTES, TokenKind, totp},
     },
 };
 
@@ -65,11 +64,11 @@ fn render_enrollment(
     totp_secret: &Secret,
     error: Option<&ConsoleError>,
 ) -> Result<Response> {
-    if let Some(enrollment_code) = console.find_enrollment_code(totp_secret)? {
+    if let Some(enrollment_code) = console.officers.find_enrollment_code(totp_secret)? {
         return Ok(render_enrollment_code(console, &enrollment_code));
     }
-    let officer = console.authenticate_token(TokenKind::Invitation, invitation)?;
-    let url = totp::format_url(totp_secret, console.get_bank_name(console.bank), &officer.username)?;
+    let officer = console.officers.authenticate_token(TokenKind::Invitation, invitation)?;
+    let url = totp::format_url(totp_secret, console.banks.get_bank_name(console.bank), &officer.username)?;
     let content = html! {
         (render_error(error))
         p { "Your username is " strong { (officer.username) } " and your role is " strong { (officer.role) } "." }
@@ -107,8 +106,9 @@ async fn enroll_officer(
     let seed = Cookie::Enrollment.read_value(&console, &headers);
     require!(seed.is_some(), InvalidInput, "the browser sent no cookie; allow cookies, and open the link again");
     let totp_secret = totp::derive_secret(&seed.unwrap_or_default(), &invitation);
-    let result = read_new_password(&fields)
-        .and_then(|password| console.enroll_officer(&invitation, &password, &totp_secret, &fields.get_secret("code")));
+    let result = read_new_password(&fields).and_then(|password| {
+        console.officers.enroll_officer(&invitation, &password, &totp_secret, &fields.get_secret("code"))
+    });
     match result {
         Ok(()) => Ok(Redirect::to(uri.path()).into_response()),
         Err(error) => render_enrollment(&console, &invitation, &totp_secret, Some(&error)),

@@ -13,7 +13,7 @@ use super::{
 use crate::{
     Result,
     model::{BankHealth, WorkerHealth},
-    service::results::ExportedFile,
+    service::ExportedFile,
 };
 
 /// The path of the only file that offline verification trusts.
@@ -83,7 +83,7 @@ fn render_bank(session: &Session, bank: &BankHealth) -> Markup {
 }
 
 async fn show_health(session: Session) -> Result<Markup> {
-    let health = session.console.get_health().await?;
+    let health = session.console.health.get_health().await?;
     let running_count = health.banks.iter().filter(|bank| bank.is_running()).count();
     let height = health.banks[session.console.bank.to_index()].validator.map(|validator| validator.height);
     let rate = health.operations_per_second.map(|rate| format!("{rate:.1}"));
@@ -120,6 +120,6 @@ async fn download_genesis(session: Session) -> ExportedFile {
     ExportedFile {
         name: "genesis.json".into(),
         media_type: "application/json",
-        write_content: Box::new(move |output| Ok(serde_json::to_writer_pretty(output, &session.console.genesis)?)),
+        write_content: Box::new(move |output| Ok(serde_json::to_writer_pretty(output, &*session.console.genesis)?)),
     }
 }

@@ -30,7 +30,7 @@ fn render_document(console: &Console, title: &str, class: &str, body: Markup) ->
             head {
                 meta charset="utf-8";
                 meta name="viewport" content="width=device-width, initial-scale=1";
-                title { (title) " · " (console.get_bank_name(console.bank)) }
+                title { (title) " · " (console.banks.get_bank_name(console.bank)) }
                 link rel="icon" href="/assets/icon.svg";
                 link rel="stylesheet" href="/assets/console.css";
                 script type="module" src="/assets/console.js" {}
@@ -44,7 +44,7 @@ fn render_brand(console: &Console) -> Markup {
     html! {
         .brand {
             img src="/assets/icon.svg" alt="" width="36" height="36";
-            div { strong { (console.get_bank_name(console.bank)) } small { "Septet console" } }
+            div { strong { (console.banks.get_bank_name(console.bank)) } small { "Septet console" } }
         }
         @if console.genesis.test_network.is_some() { p.test-network { "Test network" } }
     }

@@ -20,7 +20,7 @@ use crate::{
     model::{
         NewOfficer, OfficerRecord, OfficerRole, OfficerStatus, PENDING_REVOCATION_WARNING, Secret, normalize_username,
     },
-    service::{Permission, tokens::TOKEN_BYTES},
+    service::{Permission, officers::TOKEN_BYTES},
     time::format_time,
 };
 
@@ -47,7 +47,7 @@ fn describe_role(role: OfficerRole) -> &'static str {
 }
 
 fn render_officers(session: &Session, fields: &Fields, error: Option<&ConsoleError>) -> Result<Response> {
-    let officers = session.console.list_officers(&session.officer)?;
+    let officers = session.console.officers.list_officers(&session.officer)?;
     let content = html! {
         (render_error(error))
         (render_revocation_warning(session))
@@ -97,12 +97,12 @@ fn create_invitation(session: &Session, username: &str) -> Result<(Secret, Redir
 async fn show_invitation(session: Session) -> Result<Markup> {
     session.officer.check_permission(Permission::ManageOfficers)?;
     let invitation = derive_invitation(&session, Fields::from_query(&session.uri).get_text("nonce"));
-    let (officer, expires_ms) = session.console.get_invitation(&invitation).map_err(|error| match error.code {
-        ErrorCode::Unauthenticated => {
-            ErrorCode::NotFound.with_message("the invitation has been used or has expired, or is from another session")
-        }
-        _ => error,
-    })?;
+    let (officer, expires_ms) =
+        session.console.officers.get_invitation(&invitation).map_err(|error| match error.code {
+            ErrorCode::Unauthenticated => ErrorCode::NotFound
+                .with_message("the invitation has been used or has expired, or is from another session"),
+            _ => error,
+        })?;
     let content = html! {
         (render_revocation_warning(&session))
         section.card {
@@ -118,20 +118,20 @@ async fn show_invitation(session: Session) -> Result<Markup> {
 }
 
 pub(super) fn render_revocation_warning(session: &Session) -> Markup {
-    html! { @if session.console.has_pending_revocation() { p.notice.warning { (PENDING_REVOCATION_WARNING) } } }
+    html! { @if session.console.audit_log.has_pending_revocation() { p.notice.warning { (PENDING_REVOCATION_WARNING) } } }
 }
 
 async fn invite_officer(Submission(session, fields): Submission) -> Result<Response> {
     session.officer.check_permission(Permission::ManageOfficers)?;
     let new_officer = NewOfficer { username: fields.get_text("username").into(), role: fields.parse_field("role")? };
     let redirect = create_invitation(&session, &new_officer.username).and_then(|(invitation, redirect)| {
-        session.console.invite_officer(&session.officer, &new_officer, invitation).map(|_| redirect)
+        session.console.officers.invite_officer(&session.officer, &new_officer, invitation).map(|_| redirect)
     });
     redirect.map(Redirect::into_response).or_else(|error| render_officers(&session, &fields, Some(&error)))
 }
 
 fn load_officer(session: &Session, username: &str) -> Result<OfficerRecord> {
-    let officers = session.console.list_officers(&session.officer)?;
+    let officers = session.console.officers.list_officers(&session.officer)?;
     let officer = officers.into_iter().find(|officer| officer.username == username);
     officer.ok_or_else(|| ErrorCode::NotFound.with_message("there is no such officer"))
 }
@@ -166,7 +166,7 @@ async fn show_officer(session: Session, Path(username): Path<String>) -> Result<
 }
 
 async fn confirm_officer(Path(username): Path<String>, Submission(session, fields): Submission) -> Result<Redirect> {
-    session.console.confirm_officer(&session.officer, &username, fields.get_text("enrollment_code"))?;
+    session.console.officers.confirm_officer(&session.officer, &username, fields.get_text("enrollment_code"))?;
     Ok(Redirect::to("/officers"))
 }
 
@@ -186,12 +186,12 @@ fn render_confirmation(session: &Session, username: &str, verb: &str, consequenc
 }
 
 async fn show_reset(session: Session, Path(username): Path<String>) -> Result<Markup> {
-    let username = session.console.check_reset(&session.officer, &username)?;
+    let username = session.console.officers.check_reset(&session.officer, &username)?;
     render_confirmation(&session, &username, "Reset", "The officer enrolls again, and needs a new confirmation.")
 }
 
 async fn show_disabling(session: Session, Path(username): Path<String>) -> Result<Markup> {
-    let consequence = match session.console.check_reset(&session.officer, &username) {
+    let consequence = match session.console.officers.check_reset(&session.officer, &username) {
         Ok(_) => "A reset brings the account back.",
         Err(_) => "Nobody is then left to confirm your invitations, until the operator provisions an auditor.",
     };
@@ -200,9 +200,9 @@ async fn show_disabling(session: Session, Path(username): Path<String>) -> Resul
 
 async fn reset_officer(Path(username): Path<String>, Submission(session, _): Submission) -> Result<Redirect> {
     let (invitation, redirect) = create_invitation(&session, &username)?;
-    session.console.reset_officer(&session.officer, &username, invitation).await.map(|_| redirect)
+    session.console.officers.reset_officer(&session.officer, &username, invitation).await.map(|_| redirect)
 }
 
 async fn disable_officer(Path(username): Path<String>, Submission(session, _): Submission) -> Result<Redirect> {
-    session.console.disable_officer(&session.officer, &username).await.map(|()| Redirect::to("/officers"))
+    session.console.officers.disable_officer(&session.officer, &username).await.map(|()| Redirect::to("/officers"))
 }

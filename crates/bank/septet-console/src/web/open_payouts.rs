@@ -16,7 +16,7 @@ use crate::{
     ConsoleError, Result,
     http::{Path, Query},
     model::{OpenPayout, PageQuery, PayoutCompletion, PayoutFinding, PayoutState, UNKNOWN_TEXT},
-    service::{FORMER_OPERATOR, Permission},
+    service::{Permission, banks::FORMER_OPERATOR},
     time::format_time,
 };
 
@@ -30,7 +30,7 @@ pub(super) fn create_routes() -> Routes {
 
 /// Tells the officer that customers may be waiting for money.
 pub(super) fn render_open_payout_notice(session: &Session) -> Result<Markup> {
-    let count = session.console.count_open_payouts(&session.officer)?;
+    let count = session.console.transfers.count_open_payouts(&session.officer)?;
     Ok(html! { @if count > 0 {
         p.notice.warning {
             "Customers may be waiting for money: " a href=(LIST_PATH) { (format_count(count, "open payout")) }
@@ -48,7 +48,7 @@ fn render_state(payout: &OpenPayout) -> Markup {
 }
 
 async fn show_open_payouts(session: Session, Query(query): Query<PageQuery>) -> Result<Markup> {
-    let page = session.console.list_open_payouts(&session.officer, &query)?;
+    let page = session.console.transfers.list_open_payouts(&session.officer, &query)?;
     let render_cells = |payout: &OpenPayout| {
         html! {
             td.nowrap { a href={ (LIST_PATH) "/" (payout.reference) } { code { (payout.reference) } } }
@@ -106,11 +106,11 @@ fn render_open_payout(
     reference: PaymentReference,
     error: Option<&ConsoleError>,
 ) -> Result<Response> {
-    let payout = session.console.get_open_payout(&session.officer, reference)?;
+    let payout = session.console.transfers.get_open_payout(&session.officer, reference)?;
     let maker = payout.maker.as_deref().unwrap_or(UNKNOWN_TEXT);
     let content = html! {
         (render_error(error))
-        @if let Some(rejection) = session.console.find_payout_rejection(reference)? {
+        @if let Some(rejection) = session.console.transfers.find_payout_rejection(reference)? {
             p.notice.error { "At another console, " (rejection) ". Ask that officer before you pay." }
         }
         dl.card.details {
@@ -121,7 +121,7 @@ fn render_open_payout(
             dt { "Time" } dd { (format_time(payout.created_ms)) }
         }
         @if payout.state == PayoutState::Uncertain {
-            (render_finding_form(session, &payout, session.console.count_reported_settlements(reference)?))
+            (render_finding_form(session, &payout, session.console.transfers.count_reported_settlements(reference)?))
         } @else {
             form method="post" {
                 (session.render_csrf_field())
@@ -144,7 +144,7 @@ async fn complete_payout(
     let finding = fields.parse_all::<PayoutFinding, Vec<_>>("finding")?.pop();
     let earlier_settlement_count = fields.parse_all::<u8, Vec<_>>("earlier_settlement_count")?.pop();
     let completion = PayoutCompletion { finding, earlier_settlement_count };
-    let payout = match session.console.complete_payout(&session.officer, reference, completion).await {
+    let payout = match session.console.transfers.complete_payout(&session.officer, reference, completion).await {
         Ok(payout) => payout,
         Err(error) => return render_open_payout(&session, reference, Some(&error)).map_err(|_| error),
     };

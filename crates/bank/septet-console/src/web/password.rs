@@ -68,7 +68,7 @@ async fn change_password(Submission(session, fields): Submission) -> Response {
     let result = async {
         let (password, code) = (fields.get_secret("password"), fields.get_secret("code"));
         let change = PasswordChange { password, code, new_password: read_new_password(&fields)? };
-        session.console.change_password(&session.officer, &session.token, change).await
+        session.console.officers.change_password(&session.officer, &session.token, change).await
     };
     if let Err(error) = result.await {
         return render_form(&session, Some(&error));

@@ -34,7 +34,7 @@ fn render_payouts(
     fields: &Fields,
     error: Option<&ConsoleError>,
 ) -> Result<Response> {
-    let page = session.console.list_payouts(&session.officer, query)?;
+    let page = session.console.transfers.list_payouts(&session.officer, query)?;
     let render_cells = |payout: &Payout| {
         html! {
             td.nowrap { (format_time(payout.created_ms)) }
@@ -78,11 +78,13 @@ async fn show_payouts(session: Session, Query(query): Query<PageQuery>) -> Resul
 
 async fn check_claim(Submission(session, fields): Submission) -> Result<Response> {
     let payout =
-        match async { session.console.check_claim(&session.officer, &fields.parse_field("claim")?).await }.await {
+        match async { session.console.transfers.check_claim(&session.officer, &fields.parse_field("claim")?).await }
+            .await
+        {
             Ok(payout) => payout,
             Err(error) => return render_payouts(&session, &PageQuery::default(), &fields, Some(&error)),
         };
-    let earlier_request = session.console.describe_earlier_request(&payout)?;
+    let earlier_request = session.console.transfers.describe_earlier_request(&payout)?;
     let content = html! {
         @if let Some(notice) = &earlier_request {
             p.notice.warning role="status" { (capitalize(notice)) "." }
@@ -101,13 +103,14 @@ async fn check_claim(Submission(session, fields): Submission) -> Result<Response
 }
 
 async fn record_payout(Submission(session, fields): Submission) -> Result<Response> {
-    let payout = match session.console.pay_out_withdrawal(&session.officer, &fields.parse_field("claim")?).await {
-        Ok(payout) => payout,
-        Err(error) if error.code == ErrorCode::CheckerApprovalRequired => {
-            return Ok(render_request_page(&session, &error));
-        }
-        Err(error) => return render_payouts(&session, &PageQuery::default(), &fields, Some(&error)),
-    };
+    let payout =
+        match session.console.transfers.pay_out_withdrawal(&session.officer, &fields.parse_field("claim")?).await {
+            Ok(payout) => payout,
+            Err(error) if error.code == ErrorCode::CheckerApprovalRequired => {
+                return Ok(render_request_page(&session, &error));
+            }
+            Err(error) => return render_payouts(&session, &PageQuery::default(), &fields, Some(&error)),
+        };
     let actions = html! { a.button href="/payouts" { "Back to withdrawals" } };
     Ok(render_completion_page(&session, &payout.into(), actions).into_response())
 }

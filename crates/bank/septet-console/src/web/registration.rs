@@ -80,7 +80,7 @@ async fn register_customer(Submission(session, fields): Submission) -> Result<Re
         let request = RegistrationRequest { account_key: read_account_key(&session, &fields)?, identity };
         let wallet_address = Some(fields.parse_field("wallet_address")?);
         let options = RegistrationOptions { allow_frozen_owner, reenter_identity, wallet_address };
-        session.console.register_customer(&session.officer, &request, options).await
+        session.console.customers.register_customer(&session.officer, &request, options).await
     };
     match registration.await {
         Ok(account) => Ok(Redirect::to(&format!("/customers/{}", account.account_id)).into_response()),

@@ -41,7 +41,7 @@ pub(super) async fn keep_expired_form(State(console): ConsoleState, request: Req
     let mut fields = Fields::from_request(request, &()).await?;
     let author = get_form_author(fields.get_text(CSRF_FIELD)).to_owned();
     fields.0.retain(|(name, _)| name != CSRF_FIELD);
-    let sealed = console.seal_for_officer(&author, &(path, fields))?;
+    let sealed = console.officers.seal_for_officer(&author, &(path, fields))?;
     let mut sign_in_fields = Fields::default();
     sign_in_fields.set_text(KEPT_FORM_FIELD, BASE64_URL_SAFE_NO_PAD.encode(sealed));
     let message = "your session has expired, so the form had no effect; sign in to send it again";
@@ -53,11 +53,12 @@ pub(super) async fn keep_expired_form(State(console): ConsoleState, request: Req
 /// The officer must send it, because someone else may have filled it at the unattended browser.
 pub(super) fn render_kept_form(session: &Session, sign_in_fields: &Fields) -> Result<Option<Markup>> {
     let sealed = BASE64_URL_SAFE_NO_PAD.decode(sign_in_fields.get_text(KEPT_FORM_FIELD)).unwrap_or_default();
-    let Some((path, fields)) = session.console.open_for_officer::<(String, Fields)>(&session.officer, &sealed) else {
+    let Some((path, fields)) = session.console.officers.open_for_officer::<(String, Fields)>(&session.officer, &sealed)
+    else {
         return Ok(None);
     };
     let path = restrict_destination(&path);
-    session.console.log_export(&session.officer, "view_kept_form", "", "")?;
+    session.console.audit_log.log_export(&session.officer, "view_kept_form", "", "")?;
     let content = html! {
         p.lead { "Your session had expired when you sent this form, so it had no effect." }
         dl.card.details {

@@ -15,7 +15,7 @@ use crate::{
     ConsoleError, Result,
     http::Query,
     model::{PageQuery, ReturnRecord, ReturnRequest},
-    service::{Permission, UNPAID_CONFIRMATION_ADVICE},
+    service::{Permission, transfers::UNPAID_CONFIRMATION_ADVICE},
     time::format_time,
 };
 
@@ -31,7 +31,7 @@ fn render_returns(
     fields: &Fields,
     error: Option<&ConsoleError>,
 ) -> Result<Response> {
-    let page = session.console.list_returns(&session.officer, query)?;
+    let page = session.console.transfers.list_returns(&session.officer, query)?;
     let render_cells = |record: &ReturnRecord| {
         html! {
             td.nowrap { (format_time(record.created_ms)) }
@@ -77,7 +77,7 @@ async fn show_returns(session: Session, Query(query): Query<PageQuery>) -> Resul
 async fn request_return(Submission(session, fields): Submission) -> Result<Response> {
     let result = async {
         let (claim, confirm_unpaid) = (fields.parse_field("return_claim")?, fields.is_checked("confirm_unpaid"));
-        session.console.request_return(&session.officer, &ReturnRequest { claim, confirm_unpaid }).await
+        session.console.transfers.request_return(&session.officer, &ReturnRequest { claim, confirm_unpaid }).await
     };
     match result.await {
         Ok(request) => Ok(render_request_page(&session, &request.describe_wait())),

@@ -17,7 +17,7 @@ use crate::{
     model::Secret,
     service::{
         Console, Officer,
-        tokens::{TOKEN_BYTES, TokenKind},
+        officers::{TOKEN_BYTES, TokenKind},
     },
 };
 
@@ -83,9 +83,9 @@ impl Session {
         let token = Cookie::Session.read_value(console, headers).unwrap_or_default();
         let refresh = get_header(headers, REFRESH_HEADER);
         let officer = if refresh.is_some() {
-            console.authenticate_token(TokenKind::Session, &token)?
+            console.officers.authenticate_token(TokenKind::Session, &token)?
         } else {
-            console.extend_session(&token)?
+            console.officers.extend_session(&token)?
         };
         Ok(Self {
             console: console.clone(),

@@ -20,7 +20,7 @@ use crate::{
     ConsoleError, Result,
     http::ConsoleState,
     model::SignInRequest,
-    service::{Console, tokens::TokenKind},
+    service::{Console, officers::TokenKind},
 };
 
 const SESSION_LIFETIME_HOURS: u32 = 12;
@@ -76,12 +76,12 @@ async fn sign_in(State(console): ConsoleState, uri: Uri, fields: Fields) -> Resu
         password: fields.get_secret("password"),
         code: fields.get_secret("code"),
     };
-    let token = match console.sign_in(&request, TokenKind::Session, SESSION_LIFETIME_HOURS).await {
+    let token = match console.officers.sign_in(&request, TokenKind::Session, SESSION_LIFETIME_HOURS).await {
         Ok(issued) => issued.token,
         Err(error) => return Ok(render_sign_in(&console, &fields, Some(&error))),
     };
     let cookie = Cookie::Session.create_header(&console, Some(&token));
-    let officer = console.authenticate_token(TokenKind::Session, &token)?;
+    let officer = console.officers.authenticate_token(TokenKind::Session, &token)?;
     Ok(match render_kept_form(&Session { console, officer, uri, token, is_quick_refresh: false }, &fields)? {
         Some(page) => (cookie, page).into_response(),
         None => (cookie, Redirect::to(restrict_destination(fields.get_text("next")))).into_response(),
@@ -90,7 +90,7 @@ async fn sign_in(State(console): ConsoleState, uri: Uri, fields: Fields) -> Resu
 
 async fn sign_out(Submission(Session { console, officer, token, .. }, _): Submission) -> Response {
     let cookie = Cookie::Session.create_header(&console, None);
-    match console.revoke_token(&officer, &token).await {
+    match console.officers.revoke_token(&officer, &token).await {
         Ok(()) => (cookie, Redirect::to("/sign-in")).into_response(),
         Err(error) => (cookie, render_sign_in(&console, &Fields::default(), Some(&error))).into_response(),
     }

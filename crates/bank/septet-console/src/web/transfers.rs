@@ -38,7 +38,7 @@ pub(super) fn render_officers(maker: &str, checker: Option<&str>) -> Markup {
 
 fn render_payee(session: &Session, Transfer { kind, payee, .. }: &Transfer) -> Markup {
     let account_id = payee.parse().ok().filter(|_| *kind != TransferKind::Payout);
-    match account_id.and_then(|account_id| session.console.get_customer(&session.officer, account_id).ok()) {
+    match account_id.and_then(|account_id| session.console.customers.get_customer(&session.officer, account_id).ok()) {
         Some(account) => html! {
             a href={ "/customers/" (payee) } { (get_owner_name(&account)) } small { code { (abbreviate_id(payee)) } }
         },
@@ -108,7 +108,7 @@ fn render_request(session: &Session, request: &TransferRequest) -> Markup {
 
 /// The page is not live, because a request that moved under the pointer could get the wrong one approved.
 async fn show_requests(session: Session, Query(query): Query<PageQuery>) -> Result<Markup> {
-    let page = session.console.list_transfer_requests(&session.officer, &query)?;
+    let page = session.console.transfers.list_transfer_requests(&session.officer, &query)?;
     let content = html! {
         p.lead { "A checker compares each transfer with the bank's own books. An approval cannot be undone." }
         (render_open_payout_notice(&session)?)
@@ -120,7 +120,7 @@ async fn show_requests(session: Session, Query(query): Query<PageQuery>) -> Resu
 }
 
 async fn show_rejection(session: Session, Path(request_number): Path<u64>) -> Result<Markup> {
-    let (request, decision) = session.console.get_transfer_request(&session.officer, request_number)?;
+    let (request, decision) = session.console.transfers.get_transfer_request(&session.officer, request_number)?;
     if let Some(decision) = decision {
         return Ok(render_decision_page(&session, &request.transfer, format!("{decision}.")));
     }
@@ -138,7 +138,7 @@ async fn show_rejection(session: Session, Path(request_number): Path<u64>) -> Re
 
 async fn approve_transfer(Path(request_number): Path<u64>, Submission(session, _): Submission) -> Result<Markup> {
     let TransferApproval { transfer, earlier_approval } =
-        session.console.approve_transfer(&session.officer, request_number).await?;
+        session.console.transfers.approve_transfer(&session.officer, request_number).await?;
     if let Some(decision) = earlier_approval {
         let notice = format!("{decision}. The account is credited once, and this approval added nothing.");
         return Ok(render_decision_page(&session, &transfer, notice));
@@ -147,5 +147,5 @@ async fn approve_transfer(Path(request_number): Path<u64>, Submission(session, _
 }
 
 async fn reject_transfer(Path(request_number): Path<u64>, Submission(session, _): Submission) -> Result<Redirect> {
-    session.console.reject_transfer(&session.officer, request_number).await.map(|()| Redirect::to(LIST_PATH))
+    session.console.transfers.reject_transfer(&session.officer, request_number).await.map(|()| Redirect::to(LIST_PATH))
 }

@@ -8,20 +8,28 @@ use std::{
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use rusqlite::Connection;
 use septet_crypto::{BANK_COUNT, OrderId, PublicKey};
-use septet_ledger::Checkpoint;
-use septet_ledger::view::{CommittedOrder, GetOrder, ListBlames, ListOrders, MAX_QUERY_ITEMS};
+use septet_ledger::{
+    Checkpoint,
+    view::{CommittedOrder, GetOrder, ListBlames, ListOrders, MAX_QUERY_ITEMS},
+};
 use septet_messages::console::{Statement, StatementKind};
 
 use super::{
+    Orders,
     decisions::insert_statement,
     download::{needs_download, request_download},
-    records::{end_redundant_lifts, find_order},
+    jobs::Job,
 };
 use crate::{
-    ErrorCode, Result,
+    Result,
     error::require,
     model::OrderStatus,
-    service::{Console, failures::FailureTracker, jobs::Job, to_ledger_error},
+    service::{
+        ledger::INTERACTIVE_QUERY_TIMEOUT,
+        order_store::{end_redundant_lifts, find_order},
+        tasks::FailureTracker,
+        to_ledger_error,
+    },
     time::get_system_time_ms,
 };
 
@@ -29,8 +37,6 @@ const LEDGER_POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// Commits share a transaction, so that thousands of orders in one block do not each wait for a disk sync.
 const COMMITS_PER_TRANSACTION: usize = 64;
 const CONCURRENT_QUERY_COUNT: usize = 16;
-/// The timeout of a ledger query for which an officer waits.
-pub(super) const INTERACTIVE_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// An idle ledger makes a block every second, so a copy of its orders that is older than this is stale.
 const MAX_SYNCHRONIZATION_AGE_MS: u64 = 10_000;
 
@@ -50,10 +56,10 @@ pub(super) struct Synchronization {
     time: Instant,
 }
 
-impl Console {
+impl Orders {
     /// Records the commits of `order_ids` in one transaction.
     async fn fetch_commits(self: &Arc<Self>, order_ids: &[OrderId]) -> Result<()> {
-        let queries = stream::iter(order_ids.to_vec()).map(|order_id| self.query_ledger(GetOrder(order_id)));
+        let queries = stream::iter(order_ids.to_vec()).map(|order_id| self.ledger.query_ledger(GetOrder(order_id)));
         let commits: Vec<_> = queries.buffered(CONCURRENT_QUERY_COUNT).try_collect().await?;
         let mut jobs = Vec::new();
         self.storage.records.write(|connection| {
@@ -70,7 +76,7 @@ impl Console {
     /// Stores `commit` and returns the jobs that it makes necessary.
     fn insert_commit(&self, connection: &Connection, order_id: OrderId, commit: &CommittedOrder) -> Result<Vec<Job>> {
         let (order, entry) = (&commit.order, &commit.certificate.entry);
-        self.insert_order(connection, order_id, &order.content, entry.time_ms)?;
+        self.order_store.insert_order(connection, order_id, &order.content, entry.time_ms)?;
         let sql = "UPDATE orders SET sequence = ?, committed_ms = ?, ledger_rejection = NULL WHERE order_id = ?";
         connection.prepare_cached(sql)?.execute((entry.sequence.0, entry.time_ms, order_id.to_string()))?;
         let sql = "UPDATE orders SET lifted_by = ?1 WHERE order_id = (SELECT lifts FROM orders WHERE order_id = ?1)";
@@ -90,20 +96,10 @@ impl Console {
         Ok(jobs)
     }
 
-    /// Fails quickly unless this bank's ledger is current. Call it before an officer is told that the ledger lacks something.
-    pub(in crate::service) async fn confirm_current_ledger(&self) -> Result<Checkpoint> {
-        tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, self.wait_for_current_ledger()).await.map_err(|_| {
-            ErrorCode::Unavailable.with_message(format_args!(
-                "five banks have not confirmed within {INTERACTIVE_QUERY_TIMEOUT:?} that this bank's ledger is current, so \
-                 it may lack recent accounts, payments, keys and freezes"
-            ))
-        })?
-    }
-
     /// Waits until the console has recorded every order that was committed before this call began.
-    pub(super) async fn wait_for_synchronization(&self) -> Result<()> {
-        let height = self.confirm_current_ledger().await?.height;
-        let mut synchronization = self.orders.synchronization.subscribe();
+    pub async fn wait_for_synchronization(&self) -> Result<()> {
+        let height = self.ledger.confirm_current_ledger().await?.height;
+        let mut synchronization = self.synchronization.subscribe();
         let wait = synchronization.wait_for(|state| state.is_some_and(|state| state.checkpoint.height >= height));
         require!(
             tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, wait).await.is_ok(),
@@ -116,28 +112,28 @@ impl Console {
     /// Returns whether the ledger may have orders that the console has not recorded.
     pub fn has_stale_orders(&self) -> bool {
         // Block time exposes a ledger that is catching up, and the monotonic clock one that has stopped.
-        self.orders.synchronization.borrow().is_none_or(|Synchronization { checkpoint, time }| {
+        self.synchronization.borrow().is_none_or(|Synchronization { checkpoint, time }| {
             checkpoint.time_ms + MAX_SYNCHRONIZATION_AGE_MS < get_system_time_ms()
                 || time.elapsed() > Duration::from_millis(MAX_SYNCHRONIZATION_AGE_MS)
         })
     }
 
-    pub(in crate::service) async fn follow_ledger(self: Arc<Self>) {
+    pub(super) async fn follow_ledger(self: Arc<Self>) {
         let mut cursor = LedgerCursor::default();
         let mut failures = FailureTracker::new("follow_ledger", "this bank's validator");
         loop {
             let result = self.read_ledger(&mut cursor).await;
             failures.record_result(&result);
-            if result.is_err() || self.get_validator().wait_for_orders(cursor.order_count).await.is_err() {
+            if result.is_err() || self.ledger.get_validator().wait_for_orders(cursor.order_count).await.is_err() {
                 tokio::time::sleep(LEDGER_POLL_INTERVAL).await;
             }
         }
     }
 
     async fn read_ledger(self: &Arc<Self>, cursor: &mut LedgerCursor) -> Result<()> {
-        let checkpoint = self.refresh_ledger_status().await?;
-        let approval_keys = *self.approval_keys.lock();
-        let summaries = self.query_ledger(ListOrders { first_index: cursor.order_count }).await?;
+        let checkpoint = self.ledger.refresh_ledger_status().await?;
+        let approval_keys = self.ledger.get_approval_keys();
+        let summaries = self.ledger.query_ledger(ListOrders { first_index: cursor.order_count }).await?;
         for chunk in summaries.chunks(COMMITS_PER_TRANSACTION) {
             let mut new_ids = Vec::new();
             self.storage.records.read(|connection| {
@@ -151,11 +147,11 @@ impl Console {
             cursor.order_count += chunk.len() as u64;
         }
         if summaries.len() < MAX_QUERY_ITEMS
-            && self.orders.synchronization.borrow().is_none_or(|state| state.checkpoint != checkpoint)
+            && self.synchronization.borrow().is_none_or(|state| state.checkpoint != checkpoint)
         {
-            self.orders.synchronization.send_replace(Some(Synchronization { checkpoint, time: Instant::now() }));
+            self.synchronization.send_replace(Some(Synchronization { checkpoint, time: Instant::now() }));
         }
-        for blame in self.query_ledger(ListBlames).await?.iter().skip(cursor.blame_count) {
+        for blame in self.ledger.query_ledger(ListBlames).await?.iter().skip(cursor.blame_count) {
             let values = (blame.order_id.to_string(), blame.bank.get(), blame.sequence.0);
             self.storage.records.write(|connection| {
                 Ok(connection.prepare_cached("INSERT OR IGNORE INTO blames VALUES (?, ?, ?)")?.execute(values)?)

@@ -7,17 +7,19 @@ use septet_crypto::{BankId, OrderId, SigningKey};
 use septet_ledger::Order;
 use septet_messages::console::{Statement, StatementKind};
 
-use super::{
-    commit::INTERACTIVE_QUERY_TIMEOUT, intake::check_approval_deadline, load_order, records::find_order,
-    revocation::create_late_withdrawal_error,
-};
+use super::{Orders, jobs::Job, proposal::check_approval_deadline, revocation::create_late_withdrawal_error};
 use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
     model::{
         ApprovalOutcome, Decision, MAX_BULK_APPROVALS, MISSING_ENTRIES_ACTION, OfficerRole, OrderRecord, OrderStatus,
     },
-    service::{Console, Officer, Permission, jobs::Job, normalize_text},
+    service::{
+        Officer, Permission,
+        ledger::INTERACTIVE_QUERY_TIMEOUT,
+        normalize_text,
+        order_store::{find_order, load_order},
+    },
     storage::{RowExt as _, query_rows},
     time::{DAY_MS, get_time_ms},
 };
@@ -61,7 +63,7 @@ pub(super) fn insert_statement(connection: &Connection, bank: BankId, statement:
 /// Ends the makers' reviews of all undecided orders. After a restore, a lost rejection may have retracted any of them.
 pub(crate) fn clear_open_reviews(connection: &Connection) -> Result<()> {
     let sql = "UPDATE orders SET maker = NULL
-               WHERE own_decision IS NOT 'approved' AND unexpired_status IN ('draft', 'pending', 'rejected')";
+               WHERE own_decision IS NOT 'approved' AND is_open(unexpired_status)";
     Ok(connection.execute(sql, ()).map(drop)?)
 }
 
@@ -70,7 +72,7 @@ fn check_open(order: &OrderRecord) -> Result<()> {
     Ok(())
 }
 
-impl Console {
+impl Orders {
     /// Updates an order's counts from the stored statements, and returns the order if this bank has it.
     pub(super) fn tally_statements(&self, connection: &Connection, order_id: OrderId) -> Result<Option<OrderRecord>> {
         let mut update = connection.prepare_cached(
@@ -104,9 +106,9 @@ impl Console {
         );
         // A key replacement that has just committed must not be missed, nor a draft that a second console has just
         // discarded. An approval needs no validator otherwise.
-        let refresh = futures::future::join(self.refresh_ledger_status(), self.read_revocations(true));
+        let refresh = futures::future::join(self.ledger.refresh_ledger_status(), self.read_revocations(true));
         let _ = tokio::time::timeout(LEDGER_REFRESH_TIMEOUT, refresh).await;
-        let read_key = || (officer.role == OfficerRole::Checker).then(|| self.read_approval_key()).transpose();
+        let read_key = || (officer.role == OfficerRole::Checker).then(|| self.ledger.read_approval_key()).transpose();
         let approval_key = read_key()?;
         let mut outcomes = Vec::from_iter(order_ids.iter().map(|&order_id| ApprovalOutcome { order_id, error: None }));
         // Lifts come last, so that none is submitted before a freeze of the same request has its approval.
@@ -178,7 +180,7 @@ impl Console {
             connection
                 .prepare_cached("UPDATE orders SET maker = coalesce(maker, ?) WHERE order_id = ?")?
                 .execute((username, order_id.to_string()))?;
-            self.log_officer_action(connection, officer, "review_order", order_id, "")?;
+            self.audit_log.log_officer_action(connection, officer, "review_order", order_id, "")?;
             return Ok(order.status);
         };
         require!(
@@ -194,7 +196,7 @@ impl Console {
             .execute((username, order_id.to_string()))?;
         let signature = approval_key.sign(&Order::derive_approval_digest(&order_id));
         self.publish_statement(connection, &Statement { order_id, kind: StatementKind::Approval(signature) })?;
-        self.log_officer_action(connection, officer, "approve_order", order_id, "")?;
+        self.audit_log.log_officer_action(connection, officer, "approve_order", order_id, "")?;
         Ok(load_order(connection, order_id)?.status)
     }
 
@@ -215,7 +217,7 @@ impl Console {
             connection
                 .prepare_cached("UPDATE orders SET maker = NULL WHERE order_id = ?")?
                 .execute([order_id.to_string()])?;
-            self.log_officer_action(connection, officer, "reject_order", order_id, &reason)?;
+            self.audit_log.log_officer_action(connection, officer, "reject_order", order_id, &reason)?;
             self.publish_statement(connection, &Statement { order_id, kind: StatementKind::Rejection(reason) })
         })?;
         self.notify_readers(self.bank);
@@ -224,7 +226,7 @@ impl Console {
             Unavailable,
             "the rejection is stored, but not confirmed: a second console of this bank may have approved the order, and \
              the consoles of {}, which could have that approval, do not answer; repeat the rejection when they do",
-            self.format_bank_names(&silent_banks)
+            self.banks.format_bank_names(&silent_banks)
         );
         Ok(())
     }
@@ -233,7 +235,10 @@ impl Console {
     ///
     /// A proposer enters an order at most a day before its time of service, which only a faulty one overstates.
     async fn may_have_second_console(&self, order_id: OrderId) -> Result<bool> {
-        if !matches!(tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, self.check_newest_anchor()).await, Ok(Ok(_))) {
+        if !matches!(
+            tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, self.audit_log.check_newest_anchor()).await,
+            Ok(Ok(_))
+        ) {
             return Ok(true);
         }
         // A copy of the database logs its restore, and the console from which it came logs the copy's anchors as a gap.
@@ -284,7 +289,7 @@ impl Console {
             order.proposer == self.bank,
             Forbidden,
             "only {}, the proposer, may withdraw the order",
-            self.get_bank_name(order.proposer)
+            self.banks.get_bank_name(order.proposer)
         );
         let sql = "SELECT NOT is_draft FROM orders WHERE order_id = ?";
         let is_published: bool = connection.prepare_cached(sql)?.query_one([order_id.to_string()], |row| row.get(0))?;
@@ -302,7 +307,7 @@ impl Console {
         if order.status != OrderStatus::Approved {
             check_open(&order)?;
         }
-        self.log_officer_action(connection, officer, "withdraw_order", order_id, &reason)?;
+        self.audit_log.log_officer_action(connection, officer, "withdraw_order", order_id, &reason)?;
         let statement = Statement { order_id, kind: StatementKind::Withdrawal(reason) };
         self.record_own_withdrawal(connection, &statement, is_published)
     }

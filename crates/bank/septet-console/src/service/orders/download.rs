@@ -16,15 +16,18 @@ use septet_link::{TransferProgress, find_first_success};
 use septet_messages::console::{ConsoleRequest, ConsoleResponse, SignedProposal};
 
 use super::{
-    intake::{hash_document, normalize_proposal},
-    records::{OrderContent, find_order},
-    targets::build_action,
+    Orders,
+    jobs::Job,
+    proposal::{build_action, hash_document, normalize_proposal},
 };
 use crate::{
     ErrorCode, Result,
     error::require,
     model::{MAX_DOCUMENT_BYTES, OrderRecord, OrderStatus},
-    service::{Console, jobs::Job, to_ledger_error},
+    service::{
+        order_store::{OrderContent, find_order},
+        to_ledger_error,
+    },
     time::{DAY_MS, get_time_ms},
 };
 
@@ -82,8 +85,8 @@ fn finish_download(connection: &Connection, order_id: OrderId, bank: BankId) -> 
         .map(drop)?)
 }
 
-impl Console {
-    pub(in crate::service) async fn download_order(self: &Arc<Self>, order_id: OrderId, bank: BankId) -> Result<()> {
+impl Orders {
+    pub(super) async fn download_order(self: &Arc<Self>, order_id: OrderId, bank: BankId) -> Result<()> {
         let order = self.storage.records.read(|connection| find_order(connection, order_id))?;
         if needs_download(order.as_ref()) {
             // A committed order is exempt from the quota, so that a console with an empty disk recovers all of them.
@@ -115,8 +118,8 @@ impl Console {
             self.storage.records.read(|connection| check_quota(connection, bank))?;
         }
         // Without the validator the targets cannot be checked, and the download would be wasted.
-        self.refresh_ledger_status().await?;
-        let direct_copy = match self.peers.get(&bank) {
+        self.ledger.refresh_ledger_status().await?;
+        let direct_copy = match self.peers.clients.get(&bank) {
             Some(peer) if peer.is_connected() => {
                 Some(self.fetch_checked_content(order_id, bank, &AtomicUsize::new(0), Default::default()).await)
             }
@@ -132,14 +135,14 @@ impl Console {
         if target_error.is_some() {
             content.targets.clear();
         }
-        self.store_content(&content, target_error.is_none())?;
-        self.start_job(Job::IndexTargets(order_id));
+        self.order_store.store_content(&content, target_error.is_none())?;
+        self.order_store.start_indexing(order_id);
         let backup_delay = self.storage.records.write(|connection| {
             if is_charged {
                 charge_quota(connection, bank, BYTES_CHARGED_PER_ORDER + byte_count)?;
             }
             if needs_download(find_order(connection, order_id)?.as_ref()) {
-                self.insert_proposal(connection, &content, target_error.as_deref())?;
+                self.order_store.insert_proposal(connection, &content, target_error.as_deref())?;
             }
             finish_download(connection, order_id, bank)?;
             let order = self.tally_statements(connection, order_id)?;
@@ -178,9 +181,9 @@ impl Console {
                 None
             }
         };
-        let relays = Vec::from_iter(self.peers.keys().copied());
+        let relays = Vec::from_iter(self.peers.clients.keys().copied());
         find_first_success(relays, fetch_copy, || tokio::time::sleep(RELAY_HEDGE_DELAY)).await.ok_or_else(|| {
-            let is_absent = absence_count.load(Ordering::Relaxed) == self.peers.len();
+            let is_absent = absence_count.load(Ordering::Relaxed) == self.peers.clients.len();
             let code = if is_absent { ErrorCode::NotFound } else { ErrorCode::Unavailable };
             code.with_message("no reachable console has a copy of the order that this bank can verify")
         })
@@ -194,7 +197,7 @@ impl Console {
         holder_count: &AtomicUsize,
         progress: TransferProgress,
     ) -> Result<OrderContent> {
-        let download = |request| self.call_peer_with_progress(bank, request, DOWNLOAD_TIMEOUT, progress.clone());
+        let download = |request| self.peers.call_peer_with_progress(bank, request, DOWNLOAD_TIMEOUT, progress.clone());
         let to_error = |response| match response {
             ConsoleResponse::Unavailable => ErrorCode::Unavailable.with_message("the bank cannot read the order"),
             ConsoleResponse::NotFound => ErrorCode::NotFound.with_message("the bank does not have the order"),
@@ -277,7 +280,7 @@ impl Console {
             return Ok(None);
         }
         // The proposer's ledger may be ahead of this bank's.
-        self.wait_for_current_ledger().await?;
+        self.ledger.wait_for_current_ledger().await?;
         self.find_target_error(order, labels).await
     }
 
@@ -288,7 +291,7 @@ impl Console {
                 accounts.iter().copied().map(TargetLabel::Account).eq(labels.iter().copied())
             }
             OrderAction::Unfreeze { freeze_order_id } => {
-                let freeze = self.query_ledger(GetOrder(*freeze_order_id)).await?;
+                let freeze = self.ledger.query_ledger(GetOrder(*freeze_order_id)).await?;
                 if freeze.is_none_or(|freeze| freeze.order.content.get_kind() != OrderKind::Freeze) {
                     return Ok(Some(format!("the ledger has no freeze {freeze_order_id}")));
                 }
@@ -297,7 +300,7 @@ impl Console {
             OrderAction::Statement(_) | OrderAction::Balances { .. } => false,
             OrderAction::Reveal(_) | OrderAction::Identify(_) if labels.len() != order.count_targets() => false,
             OrderAction::Reveal(disclosure) | OrderAction::Identify(disclosure) => {
-                let outcomes = resolve_targets(self.get_validator(), labels).await.map_err(to_ledger_error)?;
+                let outcomes = resolve_targets(self.ledger.get_validator(), labels).await.map_err(to_ledger_error)?;
                 let targets = labels
                     .iter()
                     .zip(outcomes)

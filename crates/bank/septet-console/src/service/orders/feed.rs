@@ -5,22 +5,22 @@ use std::{sync::Arc, time::Duration};
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, MAX_FAULTY_BANKS, OrderId, PublicKey, Signature, encode, hash_value};
 use septet_ledger::Order;
-use septet_link::{EncodedRequest, TransferProgress};
 use septet_messages::console::{
     ConsoleRequest, ConsoleResponse, FEED_POLL_TIMEOUT, FeedCursor, MAX_FEED_PAGE_SIZE, SignedStatement, Statement,
     StatementKind,
 };
 
 use super::{
+    Orders,
     decisions::{insert_statement, normalize_reason},
     download::{charge_quota, check_quota, needs_download, request_download},
-    records::find_order,
+    jobs::Job,
 };
 use crate::{
     ErrorCode, Result,
     error::require,
     model::OrderStatus,
-    service::{Console, failures::FailureTracker, jobs::Job},
+    service::{order_store::find_order, tasks::FailureTracker},
 };
 
 const RETRY_DELAY: Duration = Duration::from_millis(250);
@@ -79,7 +79,7 @@ fn check_capacity(connection: &Connection, author: BankId) -> Result<()> {
     Ok(())
 }
 
-impl Console {
+impl Orders {
     /// Records a statement of this bank and appends it to the feed. Call [`Self::notify_readers`] after the commit.
     pub(super) fn publish_statement(&self, connection: &Connection, statement: &Statement) -> Result<()> {
         append_own_statement(connection, statement)?;
@@ -92,37 +92,14 @@ impl Console {
         self.feeds_extended[author.to_index()].notify_waiters();
     }
 
-    /// Calls the console of `bank`, and fails at once if it is not connected.
-    pub(super) async fn call_peer(
-        &self,
-        bank: BankId,
-        request: ConsoleRequest,
-        timeout: Duration,
-    ) -> Result<ConsoleResponse> {
-        self.call_peer_with_progress(bank, request, timeout, TransferProgress::default()).await
-    }
-
-    pub(super) async fn call_peer_with_progress(
-        &self,
-        bank: BankId,
-        request: ConsoleRequest,
-        timeout: Duration,
-        progress: TransferProgress,
-    ) -> Result<ConsoleResponse> {
-        let call =
-            async { self.peers[&bank].call_encoded(EncodedRequest::new(&request)?.report_to(progress), timeout).await };
-        call.await
-            .map_err(|error| ErrorCode::Unavailable.with_message(format_args!("the console of bank {bank}: {error}")))
-    }
-
-    pub(in crate::service) fn follow_feeds(self: &Arc<Self>) {
-        for &server in self.peers.keys() {
+    pub(super) fn follow_feeds(self: &Arc<Self>) {
+        for &server in self.peers.clients.keys() {
             for author in BankId::ALL {
                 let source = FeedSource { server, author };
                 match author {
-                    _ if author == server => self.spawn_task(self.clone().follow_author(source)),
-                    _ if author == self.bank => self.spawn_task(self.clone().recover_own_statements(source)),
-                    _ => self.spawn_task(self.clone().follow_relay(source)),
+                    _ if author == server => self.tasks.spawn_task(self.clone().follow_author(source)),
+                    _ if author == self.bank => self.tasks.spawn_task(self.clone().recover_own_statements(source)),
+                    _ => self.tasks.spawn_task(self.clone().follow_relay(source)),
                 };
             }
         }
@@ -135,7 +112,11 @@ impl Console {
             let result = tokio::time::timeout(FEED_END_TIMEOUT, self.wait_for_feed_end(bank)).await;
             (!matches!(result, Ok(Ok(())))).then_some(bank)
         };
-        futures::future::join_all(self.peers.keys().copied().map(find_unread)).await.into_iter().flatten().collect()
+        futures::future::join_all(self.peers.clients.keys().copied().map(find_unread))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     async fn wait_for_feed_end(&self, bank: BankId) -> Result<()> {
@@ -152,7 +133,8 @@ impl Console {
         } else {
             ConsoleRequest::GetFeedEnd
         };
-        let ConsoleResponse::FeedEnd(end) = self.call_peer(source.server, request, FEED_END_TIMEOUT).await? else {
+        let ConsoleResponse::FeedEnd(end) = self.peers.call_peer(source.server, request, FEED_END_TIMEOUT).await?
+        else {
             return Err(ErrorCode::Unavailable.with_message("the response is not the end of a feed"));
         };
         let console_key = &self.directory.get_committee().get_bank(source.author).console_key;
@@ -176,13 +158,18 @@ impl Console {
         let find_silent = |server| async move {
             tokio::time::timeout(CONNECTION_TIMEOUT, read_relay(server)).await.is_err().then_some(server)
         };
-        futures::future::join_all(self.peers.keys().copied().map(find_silent)).await.into_iter().flatten().collect()
+        futures::future::join_all(self.peers.clients.keys().copied().map(find_silent))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     async fn follow_author(self: Arc<Self>, source: FeedSource) {
         let mut failures = FailureTracker::new("follow_feed", source.author);
         loop {
-            let _ = tokio::time::timeout(CONNECTION_TIMEOUT, self.peers[&source.server].wait_until_connected()).await;
+            let _ = tokio::time::timeout(CONNECTION_TIMEOUT, self.peers.clients[&source.server].wait_until_connected())
+                .await;
             let result = self.read_feed_page(source).await;
             failures.record_result(&result);
             tokio::time::sleep(if result.is_ok() { MIN_PAGE_INTERVAL } else { RETRY_DELAY }).await;
@@ -194,7 +181,8 @@ impl Console {
         loop {
             while self.read_relay_page(source).await == Some(MAX_FEED_PAGE_SIZE) {}
             let _ =
-                tokio::time::timeout(RELAY_POLL_INTERVAL, self.peers[&source.author].wait_until_disconnected()).await;
+                tokio::time::timeout(RELAY_POLL_INTERVAL, self.peers.clients[&source.author].wait_until_disconnected())
+                    .await;
         }
     }
 
@@ -209,7 +197,7 @@ impl Console {
 
     /// Returns the number of statements, or `None` after a failure. [`Self::follow_author`] reports a failing console.
     async fn read_relay_page(self: &Arc<Self>, source: FeedSource) -> Option<usize> {
-        self.peers[&source.server].wait_until_connected().await;
+        self.peers.clients[&source.server].wait_until_connected().await;
         let result = self.read_feed_page(source).await;
         tokio::time::sleep(RETRY_DELAY).await;
         result.inspect_err(|error| tracing::debug!(?source, %error, "no relayed feed page")).ok()
@@ -224,7 +212,7 @@ impl Console {
             source.read_cursor(connection, console_key)
         })?;
         let request = ConsoleRequest::ReadFeed { author, cursor };
-        let mut page = match self.call_peer(server, request, 3 * FEED_POLL_TIMEOUT).await? {
+        let mut page = match self.peers.call_peer(server, request, 3 * FEED_POLL_TIMEOUT).await? {
             ConsoleResponse::Feed(None) => return Ok(0),
             ConsoleResponse::Feed(Some(page)) if (1..=MAX_FEED_PAGE_SIZE).contains(&page.statements.len()) => page,
             _ => return Err(ErrorCode::Unavailable.with_message("the response is not a valid feed page")),
@@ -276,7 +264,9 @@ impl Console {
     }
 
     pub(super) fn is_valid_approval(&self, bank: BankId, order_id: OrderId, signature: &Signature) -> bool {
-        self.get_approval_key(bank).is_some_and(|key| key.verify(&Order::derive_approval_digest(&order_id), signature))
+        self.ledger
+            .get_approval_key(bank)
+            .is_some_and(|key| key.verify(&Order::derive_approval_digest(&order_id), signature))
     }
 
     /// Returns whether `signed` is a well-formed rejection or withdrawal under `console_key`.
@@ -296,7 +286,7 @@ impl Console {
         FeedSource { server, author }: FeedSource,
         signed: SignedStatement,
     ) -> Result<Option<SignedStatement>> {
-        let console_keys = self.list_operator_console_keys(author);
+        let console_keys = self.banks.list_operator_console_keys(author);
         if !console_keys.iter().rev().skip(1).any(|key| self.has_signed_reason(&signed, key)) {
             return Ok(None);
         }
@@ -325,7 +315,7 @@ impl Console {
             return Ok(Vec::new());
         }
         // The bank may have a new approval key that this bank's ledger does not show yet.
-        self.wait_for_current_ledger().await?;
+        self.ledger.wait_for_current_ledger().await?;
         Ok(tokio::task::block_in_place(|| statements.extract_if(.., |signed| !is_valid(signed)).collect()))
     }
 

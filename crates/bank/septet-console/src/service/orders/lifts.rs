@@ -9,10 +9,10 @@ use septet_crypto::{BankId, MAX_FAULTY_BANKS, OrderId, QUORUM};
 use septet_ledger::{OrderAction, Rejection, view::GetOrder};
 use tokio::time::{Instant, sleep};
 
+use super::Orders;
 use crate::{
     ConsoleError, Result,
     error::require,
-    service::Console,
     storage::{RowExt as _, query_rows},
     time::get_block_time_ms,
 };
@@ -35,7 +35,7 @@ const POSSIBLE_APPROVAL_COUNT: &str = "(
     ) FROM statements WHERE order_id = candidate.order_id
 )";
 
-impl Console {
+impl Orders {
     /// Waits until this bank may sign `lifts`, which maps each lift to its freeze. Returns those that it may not sign.
     pub(super) async fn find_blocked_lifts(&self, lifts: &HashMap<OrderId, OrderId>) -> HashMap<OrderId, ConsoleError> {
         let deadline = Instant::now() + FREEZE_WAIT_TIMEOUT;
@@ -66,10 +66,6 @@ impl Console {
         self.check_lift_order(lifted_id, &self.list_waiting_freezes(&[], MAX_FAULTY_BANKS + 1)?, &[]).await
     }
 
-    pub(super) fn format_bank_names(&self, banks: &[BankId]) -> String {
-        Vec::from_iter(banks.iter().map(|&bank| self.get_bank_name(bank))).join(", ")
-    }
-
     /// Lists the uncommitted freezes that have five approvals, or may have them with those of `unread_banks`.
     ///
     /// Fails if an unknown order may be one, or one that has `min_download_approvals` and is not downloaded yet.
@@ -78,7 +74,7 @@ impl Console {
             unread_banks.len() < QUORUM,
             Unavailable,
             "the lift waits for the consoles of {}, which may have approved a freeze of its accounts",
-            self.format_bank_names(unread_banks)
+            self.banks.format_bank_names(unread_banks)
         );
         let (mask, unread_count) = (unread_banks.iter().map(|bank| 1 << bank.get()).sum::<u32>(), unread_banks.len());
         let (is_downloading, freeze_ids): (_, Vec<OrderId>) = self.storage.records.read(|connection| {
@@ -116,19 +112,19 @@ impl Console {
         if freeze_ids.is_empty() {
             return Ok(());
         }
-        let lifted = self.query_ledger(GetOrder(lifted_id)).await?.map(|lifted| lifted.order.content.action);
+        let lifted = self.ledger.query_ledger(GetOrder(lifted_id)).await?.map(|lifted| lifted.order.content.action);
         require!(lifted.is_some(), Unavailable, "this bank's ledger does not have the freeze {lifted_id} yet");
         let Some(OrderAction::Freeze { accounts: lifted_accounts }) = lifted else { return Ok(()) };
         let state = match unread_banks {
             [] => "has five approvals".to_owned(),
             _ => format!(
                 "may have five approvals, counting the unreachable consoles of {}, until five banks have approved or rejected it",
-                self.format_bank_names(unread_banks)
+                self.banks.format_bank_names(unread_banks)
             ),
         };
         for &freeze_id in freeze_ids {
-            if let OrderAction::Freeze { accounts } = self.load_proposal(freeze_id)?.proposal.order.action {
-                let advice = match self.orders.deferrals.lock().get(&freeze_id) {
+            if let OrderAction::Freeze { accounts } = self.order_store.load_proposal(freeze_id)?.proposal.order.action {
+                let advice = match self.deferrals.lock().get(&freeze_id) {
                     Some(Rejection::FreezeListFull) => FULL_LIST_ADVICE,
                     _ => "",
                 };

@@ -1,41 +1,109 @@
-//! Court orders: intake, the exchange of decisions with the other consoles, and submission to the ledger.
+//! Decisions on orders, their exchange with the other consoles, and submission to the ledger.
 
-mod bank_history;
 mod commit;
-mod court_keys;
 mod decisions;
 mod download;
 mod feed;
-mod intake;
+mod feed_service;
+mod jobs;
 mod lifts;
-mod monitoring;
-mod overlap;
-mod peer_service;
-mod queue;
-mod records;
-mod review;
+mod proposal;
 mod revocation;
-mod saved_inputs;
-mod search;
 mod submission;
-mod targets;
 mod void_approvals;
 
-use std::collections::HashMap;
+use std::{collections::HashMap, sync::Arc};
 
-pub(super) use decisions::clear_open_reviews;
-pub(crate) use intake::{ListConfirmations, PreparedOrder};
+use futures::FutureExt as _;
 use parking_lot::Mutex;
-pub(super) use records::load_order;
-use septet_crypto::OrderId;
-use septet_ledger::Rejection;
-pub use targets::parse_account;
-use tokio::sync::watch;
+use septet_config::BankDirectory;
+use septet_crypto::{BANK_COUNT, BankId, OrderId, SigningKey};
+use septet_ledger::{Genesis, Rejection};
+use tokio::sync::{Notify, watch};
 
-/// What the console has learned about orders since it started.
-#[derive(Default)]
-pub(super) struct OrderState {
-    synchronization: watch::Sender<Option<commit::Synchronization>>,
+use self::commit::Synchronization;
+pub(crate) use self::{
+    decisions::clear_open_reviews,
+    proposal::{
+        MAX_AMBIGUITY_BYTES, MAX_APPROVAL_PERIOD_DAYS, MAX_DESCRIBED_AMBIGUITIES, build_action,
+        check_approval_deadline, hash_document, normalize_proposal, select_accounts,
+    },
+};
+use crate::{
+    service::{
+        Environment,
+        audit::AuditLog,
+        banks::Banks,
+        ledger::Ledger,
+        order_store::OrderStore,
+        peers::Peers,
+        results::Results,
+        tasks::{JobQueue, TaskSpawner},
+    },
+    storage::Storage,
+};
+
+pub(crate) struct Orders {
+    bank: BankId,
+    genesis: Arc<Genesis>,
+    directory: Arc<BankDirectory>,
+    storage: Arc<Storage>,
+    console_key: Arc<SigningKey>,
+    tasks: TaskSpawner,
+    banks: Arc<Banks>,
+    ledger: Arc<Ledger>,
+    peers: Arc<Peers>,
+    audit_log: Arc<AuditLog>,
+    order_store: Arc<OrderStore>,
+    results: Arc<Results>,
+    synchronization: watch::Sender<Option<Synchronization>>,
     /// The approved orders that the ledger refuses for a temporary cause.
     deferrals: Mutex<HashMap<OrderId, Rejection>>,
+    /// For each bank, wakes the consoles that wait for its statements.
+    feeds_extended: [Notify; BANK_COUNT],
+    /// One queue per bank, so that a bank that stalls its downloads delays no other bank's orders.
+    download_jobs: [JobQueue<Self, (OrderId, BankId)>; BANK_COUNT],
+    submission_jobs: JobQueue<Self, OrderId>,
+    revocation_jobs: JobQueue<Self, OrderId>,
+}
+
+impl Orders {
+    pub fn new(
+        environment: &Environment,
+        banks: &Arc<Banks>,
+        ledger: &Arc<Ledger>,
+        peers: &Arc<Peers>,
+        audit_log: &Arc<AuditLog>,
+        order_store: &Arc<OrderStore>,
+        results: &Arc<Results>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            bank: environment.bank,
+            genesis: environment.genesis.clone(),
+            directory: environment.directory.clone(),
+            storage: environment.storage.clone(),
+            console_key: environment.console_key.clone(),
+            tasks: environment.tasks.clone(),
+            banks: banks.clone(),
+            ledger: ledger.clone(),
+            peers: peers.clone(),
+            audit_log: audit_log.clone(),
+            order_store: order_store.clone(),
+            results: results.clone(),
+            synchronization: Default::default(),
+            deferrals: Default::default(),
+            feeds_extended: Default::default(),
+            download_jobs: std::array::from_fn(|_| {
+                JobQueue::new(&environment.tasks, "download_order", 4, |orders: &Arc<Self>, (id, bank)| {
+                    orders.download_order(id, bank).boxed()
+                })
+            }),
+            submission_jobs: JobQueue::new(&environment.tasks, "submit_order", 256, |orders: &Arc<Self>, id| {
+                orders.submit_order(id).boxed()
+            }),
+            revocation_jobs: JobQueue::new(&environment.tasks, "revoke_order", 64, |orders: &Arc<Self>, id| {
+                orders.revoke_order(id).boxed()
+            }),
+        })
+    }
 }

@@ -13,10 +13,10 @@ use septet_messages::{
     worker::SubmitError,
 };
 
-use super::decisions::insert_statement;
+use super::{Orders, decisions::insert_statement};
 use crate::{
     ConsoleError, ErrorCode, Result,
-    service::{Console, failures::FailureTracker, operations::SUBMIT_TIMEOUT},
+    service::{ledger::SUBMIT_TIMEOUT, tasks::FailureTracker},
     storage::{RowExt as _, query_rows},
     time::get_time_ms,
 };
@@ -32,11 +32,11 @@ pub(super) fn create_late_withdrawal_error() -> ConsoleError {
     )
 }
 
-impl Console {
+impl Orders {
     /// Returns the sequence number of the revocation of `order_id` by its `proposer`, if it is committed.
-    pub(super) async fn find_revocation(&self, proposer: BankId, order_id: OrderId) -> Result<Option<u64>> {
+    pub async fn find_revocation(&self, proposer: BankId, order_id: OrderId) -> Result<Option<u64>> {
         let revocation_id = compute_revocation_id(&self.genesis.get_ledger_id(), proposer, order_id);
-        Ok(match self.query_ledger(FindOperations(vec![revocation_id])).await?.pop() {
+        Ok(match self.ledger.query_ledger(FindOperations(vec![revocation_id])).await?.pop() {
             Some(OperationStatus::Committed(certificate)) => Some(certificate.entry.sequence.0),
             Some(OperationStatus::Absent | OperationStatus::Queued) | None => None,
         })
@@ -54,7 +54,7 @@ impl Console {
     /// Withdraws the draft that an anchor's `encoding` names, which this copy of the database may have published.
     ///
     /// Release 0.3.0 wrote such anchors, and revoked no draft that they name. The console does that when it starts.
-    pub(in crate::service) fn apply_discarded_draft(&self, connection: &Connection, encoding: Digest) -> Result<()> {
+    pub fn apply_discarded_draft(&self, connection: &Connection, encoding: Digest) -> Result<()> {
         let sql = "SELECT order_id, is_draft FROM orders
                    WHERE sequence IS NULL AND proposer = ? AND withdrawal_reason IS NULL";
         let orders: Vec<(OrderId, bool)> = query_rows(connection, sql, [self.bank.get()], |row| {
@@ -63,7 +63,7 @@ impl Console {
         for (order_id, is_draft) in orders {
             if self.storage.key.list_hashes(DISCARDED_DRAFT_DOMAIN, &order_id).contains(&encoding) {
                 let reason = DISCARDED_DRAFT_REASON;
-                self.get_audit_writer().log_console_action(connection, "withdraw_order", order_id, reason)?;
+                self.audit_log.get_audit_writer().log_console_action(connection, "withdraw_order", order_id, reason)?;
                 let statement = Statement { order_id, kind: StatementKind::Withdrawal(reason.into()) };
                 self.record_own_withdrawal(connection, &statement, !is_draft)?;
             }
@@ -72,7 +72,7 @@ impl Console {
     }
 
     /// Finds the revocations whose statements no console can supply.
-    pub(in crate::service) async fn follow_revocations(self: Arc<Self>) {
+    pub(super) async fn follow_revocations(self: Arc<Self>) {
         let mut failures = FailureTracker::new("follow_revocations", "this bank's validator");
         loop {
             tokio::time::sleep(REVOCATION_POLL_INTERVAL).await;
@@ -81,9 +81,9 @@ impl Console {
     }
 
     /// With `is_drafts_only`, published orders are skipped, so that their feeds can still supply the reasons.
-    pub(in crate::service) async fn read_revocations(&self, is_drafts_only: bool) -> Result<()> {
+    pub async fn read_revocations(&self, is_drafts_only: bool) -> Result<()> {
         let sql = "SELECT proposer, order_id FROM orders
-                   WHERE sequence IS NULL AND approval_deadline_ms >= ? AND unexpired_status IN ('draft', 'pending', 'rejected')
+                   WHERE sequence IS NULL AND approval_deadline_ms >= ? AND is_open(unexpired_status)
                        AND (is_draft OR NOT ?)";
         let orders: Vec<(BankId, OrderId)> = self.storage.records.read(|connection| {
             query_rows(connection, sql, (get_time_ms(), is_drafts_only), |row| {
@@ -96,7 +96,8 @@ impl Console {
                 .iter()
                 .map(|&(proposer, order_id)| compute_revocation_id(&ledger_id, proposer, order_id))
                 .collect();
-            for (status, &(proposer, order_id)) in self.query_ledger(FindOperations(ids)).await?.into_iter().zip(chunk)
+            for (status, &(proposer, order_id)) in
+                self.ledger.query_ledger(FindOperations(ids)).await?.into_iter().zip(chunk)
             {
                 if let OperationStatus::Committed(_) = status {
                     self.record_revocation(proposer, order_id)?;
@@ -108,8 +109,8 @@ impl Console {
 
     /// Succeeds once the ledger has the revocation.
     pub(super) async fn submit_revocation(&self, order_id: OrderId) -> Result<()> {
-        let operation = self.sign_action(BankAction::RevokeOrder(order_id))?;
-        match self.workers.submit_operation(operation, SUBMIT_TIMEOUT).await {
+        let operation = self.ledger.sign_action(BankAction::RevokeOrder(order_id))?;
+        match self.ledger.workers.submit_operation(operation, SUBMIT_TIMEOUT).await {
             Ok(_) => Ok(()),
             Err(SubmitError::Rejected(Rejection::CommittedOrder)) => Err(create_late_withdrawal_error()),
             Err(error) => Err(ErrorCode::Unavailable.with_message(format_args!(
@@ -120,7 +121,7 @@ impl Console {
     }
 
     /// The job that completes a withdrawal after a timeout or a restart.
-    pub(in crate::service) async fn revoke_order(&self, order_id: OrderId) -> Result<()> {
+    pub(super) async fn revoke_order(&self, order_id: OrderId) -> Result<()> {
         if self.find_revocation(self.bank, order_id).await?.is_some() {
             return Ok(());
         }

@@ -11,11 +11,11 @@ use septet_ledger::{
 use septet_link::EncodedRequest;
 use septet_messages::worker::{WorkerRequest, WorkerResponse};
 
-use super::load_order;
+use super::{Orders, jobs::Job};
 use crate::{
     ErrorCode, Result,
     model::OrderStatus,
-    service::{Console, jobs::Job},
+    service::order_store::load_order,
     storage::{RowExt as _, query_rows},
 };
 
@@ -30,7 +30,7 @@ const BACKUP_INTERVAL: Duration = Duration::from_millis(500);
 const MIN_DEFERRAL: Duration = Duration::from_secs(3);
 const DEFERRAL_PER_BYTE: Duration = Duration::from_micros(10);
 
-impl Console {
+impl Orders {
     /// Returns how long this bank leaves the submission of an approved order to the others.
     pub(super) fn compute_backup_delay(&self, connection: &Connection, order_id: OrderId) -> Result<Duration> {
         let sql = "SELECT iif(max(bank = ?2), sum(bank < ?2), count(*)) FROM statements
@@ -41,23 +41,23 @@ impl Console {
     }
 
     pub(super) fn schedule_submission(self: &Arc<Self>, order_id: OrderId, delay: Duration) {
-        let console = self.clone();
-        self.spawn_task(async move {
+        let orders = self.clone();
+        self.tasks.spawn_task(async move {
             tokio::time::sleep(delay).await;
-            console.start_job(Job::SubmitOrder(order_id));
+            orders.start_job(Job::SubmitOrder(order_id));
         });
     }
 
     /// Returns whether the ledger has committed or queued the order. A queued order cannot fail.
     pub(super) async fn is_order_accepted(&self, order_id: OrderId) -> Result<bool> {
-        Ok(self.query_ledger(FindOperations(vec![order_id.0])).await? != [OperationStatus::Absent])
+        Ok(self.ledger.query_ledger(FindOperations(vec![order_id.0])).await? != [OperationStatus::Absent])
     }
 
     /// Returns once the ledger has accepted or refused the order. After a temporary refusal the job starts again later.
-    pub(in crate::service) async fn submit_order(self: &Arc<Self>, order_id: OrderId) -> Result<()> {
+    pub(super) async fn submit_order(self: &Arc<Self>, order_id: OrderId) -> Result<()> {
         let mut deferral = None;
         if !self.is_order_accepted(order_id).await? {
-            self.refresh_ledger_status().await?;
+            self.ledger.refresh_ledger_status().await?;
             self.remove_void_approvals(Some(order_id)).await?;
             if let Some(order) = self.assemble_order(order_id)? {
                 if let OrderAction::Unfreeze { freeze_order_id } = order.content.action {
@@ -68,7 +68,7 @@ impl Console {
                     self.send_order(order_id, order).await?.inspect(|_| self.schedule_submission(order_id, delay));
             }
         }
-        let mut deferrals = self.orders.deferrals.lock();
+        let mut deferrals = self.deferrals.lock();
         deferrals.remove(&order_id);
         deferrals.extend(deferral.map(|rejection| (order_id, rejection)));
         Ok(())
@@ -85,7 +85,7 @@ impl Console {
             WorkerResponse::Rejected(rejection) => Some(Err(rejection)),
             _ => None,
         };
-        match self.workers.call_any_worker(&order_id.0, &request, WORKER_HEDGE_DELAY, accept_response).await {
+        match self.ledger.workers.call_any_worker(&order_id.0, &request, WORKER_HEDGE_DELAY, accept_response).await {
             Some(Ok(())) => Ok(()),
             None => Err(ErrorCode::Unavailable
                 .with_message("no result: this bank's workers or validator, or a quorum of banks, are unavailable")),
@@ -94,7 +94,7 @@ impl Console {
             }
             Some(Err(rejection @ Rejection::FreezeListFull)) => return Ok(Some(rejection)),
             Some(Err(rejection @ Rejection::UnknownCourtKey)) => {
-                let court_keys = self.query_ledger(GetCourtKeys).await?;
+                let court_keys = self.ledger.query_ledger(GetCourtKeys).await?;
                 if !court_key.is_some_and(|key| court_keys.is_barred(&court, &key)) {
                     return Ok(Some(rejection));
                 }
@@ -124,8 +124,13 @@ impl Console {
             return Ok(None);
         }
         Ok(Some(ApprovedOrder {
-            content: self.load_proposal(order_id)?.proposal.order,
+            content: self.order_store.load_proposal(order_id)?.proposal.order,
             approvals: approvals.into_iter().collect(),
         }))
+    }
+
+    /// Returns why the ledger refuses an approved order for now, if it does.
+    pub fn describe_deferral(&self, order_id: OrderId) -> Option<String> {
+        self.deferrals.lock().get(&order_id).map(ToString::to_string)
     }
 }

@@ -3,9 +3,9 @@
 use rusqlite::Connection;
 use septet_crypto::{BankId, OrderId, Signature};
 
+use super::Orders;
 use crate::{
     Result,
-    service::Console,
     storage::{RowExt as _, query_rows},
     time::get_time_ms,
 };
@@ -21,7 +21,7 @@ fn clear_restored_review(connection: &Connection, order_id: OrderId) -> Result<(
     Ok(connection.prepare_cached(sql)?.execute([order_id.to_string()]).map(drop)?)
 }
 
-impl Console {
+impl Orders {
     /// Removes the void approvals of `order_id`, or of all orders that can still commit.
     pub(super) async fn remove_void_approvals(&self, order_id: Option<OrderId>) -> Result<()> {
         let sql = "SELECT order_id, bank, approval FROM statements WHERE order_id = ?1 AND approval NOTNULL
@@ -40,7 +40,7 @@ impl Console {
             return Ok(());
         }
         // A ledger that is behind lacks the key of a valid approval, and no feed would repeat that approval.
-        self.wait_for_current_ledger().await?;
+        self.ledger.wait_for_current_ledger().await?;
         self.storage.records.write(|connection| {
             for (order_id, bank, signature) in approvals.into_iter().filter(is_void) {
                 self.remove_approval(connection, order_id, bank, signature)?;

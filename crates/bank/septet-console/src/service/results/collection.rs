@@ -10,12 +10,12 @@ use septet_evidence::{BankSummary, Collector, Event, Recipient, Summary, check_s
 use septet_ledger::BankAction;
 use tokio::task::block_in_place;
 
-use super::{ROWS_EXTENSION, ResultSet, SHARES_EXTENSION, format_result_context};
+use super::{ROWS_EXTENSION, Results, SHARES_EXTENSION, format_result_context, result_set::ResultSet};
 use crate::{
     ErrorCode, Result,
     error::require,
     model::{CollectionProgress, OrderRecord, OrderStatus, ShareStatus},
-    service::{Console, jobs::Job, orders::load_order},
+    service::order_store::load_order,
     storage::{RowExt as _, query_rows},
     time::get_time_ms,
 };
@@ -32,7 +32,7 @@ fn classify_shares(summary: &BankSummary) -> ShareStatus {
     }
 }
 
-impl Console {
+impl Results {
     /// Collects the shares of `order` for `recipient` into the sealed bundle at `path`, resuming from its content.
     async fn collect_shares(
         &self,
@@ -42,28 +42,28 @@ impl Console {
         on_event: impl FnMut(Event) + Send,
     ) -> Result<Summary> {
         require!(order.target_error.is_none(), Unavailable, "the order's target list has not reached this bank yet");
-        let labels = self.load_targets(order.order_id)?;
+        let labels = self.order_store.load_targets(order.order_id)?;
         let collector = Collector {
             committees: self.directory.committees.clone(),
-            ledger: self.get_validator().clone(),
-            custodians: self.custodians.clone(),
+            ledger: self.ledger.get_validator().clone(),
+            custodians: self.ledger.custodians.clone(),
             recipient,
         };
-        Ok(collector.collect(&self.context.child("collector"), order.order_id, &labels, path, on_event).await?)
+        Ok(collector.collect(&self.tasks.context.child("collector"), order.order_id, &labels, path, on_event).await?)
     }
 
     /// Collects the shares for the court's key. An officer waits, so it fails while fewer than five custodians answer.
     pub(super) async fn collect_court_shares(&self, order: &OrderRecord, path: &Path) -> Result<()> {
         let create_error = |is_silent: &dyn Fn(BankId) -> bool| {
             let banks = BankId::ALL.into_iter().filter(|&bank| is_silent(bank));
-            let names = banks.map(|bank| self.get_bank_name(bank)).collect::<Vec<_>>().join(", ");
+            let names = banks.map(|bank| self.banks.get_bank_name(bank)).collect::<Vec<_>>().join(", ");
             ErrorCode::Unavailable.with_message(format_args!(
                 "the package needs decryption shares from {QUORUM} banks, and the custodians of these banks do not \
                  answer: {names}; download it again later"
             ))
         };
-        if self.custodians.iter().filter(|custodian| custodian.is_connected()).count() < QUORUM {
-            return Err(create_error(&|bank| !self.custodians[bank.to_index()].is_connected()));
+        if self.ledger.custodians.iter().filter(|custodian| custodian.is_connected()).count() < QUORUM {
+            return Err(create_error(&|bank| !self.ledger.custodians[bank.to_index()].is_connected()));
         }
         let summary = Mutex::new(None::<Summary>);
         let on_event = |event| match event {
@@ -97,12 +97,12 @@ impl Console {
         }
     }
 
-    pub(in crate::service) async fn collect_result(self: &Arc<Self>, order_id: OrderId) -> Result<()> {
+    pub(super) async fn collect_result(self: &Arc<Self>, order_id: OrderId) -> Result<()> {
         let order = self.storage.records.read(|connection| load_order(connection, order_id))?;
         if order.status != OrderStatus::Collecting {
             return Ok(());
         }
-        if !self.is_recipient(&order) {
+        if !self.banks.is_recipient(&order) {
             let sql = "UPDATE orders SET is_recipient = FALSE WHERE order_id = ?";
             return self
                 .storage
@@ -124,12 +124,12 @@ impl Console {
                     if progress.row_count == order.target_count {
                         // Officers can read the result from here on, while the slower banks' shares are checked.
                         let rows = std::mem::take(&mut chunks).into_values().flatten().collect();
-                        result = Some(self.results.insert_cached(order_id, ResultSet::new(rows)));
+                        result = Some(self.insert_cached(order_id, ResultSet::new(rows)));
                         progress.decrypted_ms = Some(get_time_ms());
                     }
                 }
             }
-            self.results.running_collections.lock().insert(order_id, progress.clone());
+            self.running_collections.lock().insert(order_id, progress.clone());
         };
         let recipient = Recipient::Bank(self.directory.secrets.read_result_key()?);
         let summary = self
@@ -156,12 +156,12 @@ impl Console {
         self.storage.records.write(|connection| {
             Ok(connection.execute("UPDATE orders SET final_progress = ? WHERE order_id = ?", values)?)
         })?;
-        self.results.running_collections.lock().remove(&order_id);
+        self.running_collections.lock().remove(&order_id);
         Ok(())
     }
 
     /// Marks each result whose files are missing as not collected, so that it is decrypted again.
-    pub(in crate::service) fn reset_missing_results(&self) -> Result<()> {
+    fn reset_missing_results(&self) -> Result<()> {
         self.storage.records.write(|connection| {
             let sql = "SELECT order_id FROM orders WHERE final_progress IS NOT NULL";
             for order_id in query_rows(connection, sql, (), |row| row.parse_column::<OrderId>("order_id"))? {
@@ -191,16 +191,29 @@ impl Console {
             }
             Ok(())
         })?;
-        self.start_job(Job::CollectResult(order_id));
+        self.start_collection(order_id);
         Err(ErrorCode::Unavailable
             .with_message("the stored result was damaged, so its shares are being collected again"))
     }
 
     fn submit_blame(self: &Arc<Self>, order_id: OrderId, evidence: Box<BadShareEvidence>) -> Result<()> {
         tracing::warn!(bank = %evidence.get_header().bank, %order_id, "a bank sent bad decryption shares");
-        let operation_id =
-            self.storage.records.write(|connection| self.insert_operation(connection, BankAction::Blame(evidence)))?;
-        self.start_job(Job::SubmitOperation(operation_id));
+        let operation_id = self
+            .storage
+            .records
+            .write(|connection| self.operations.insert_operation(connection, BankAction::Blame(evidence)))?;
+        self.operations.start_submission(operation_id);
         Ok(())
+    }
+
+    /// Collects the result of a committed order in the background.
+    pub fn start_collection(self: &Arc<Self>, order_id: OrderId) {
+        self.collection_jobs.start_job(self, order_id);
+    }
+
+    pub fn resume_collections(self: &Arc<Self>) -> Result<()> {
+        self.reset_missing_results()?;
+        let sql = "SELECT order_id FROM order_states WHERE status = 'collecting'";
+        self.collection_jobs.resume_jobs(self, &self.storage.records, sql, (), |row| row.parse_column("order_id"))
     }
 }

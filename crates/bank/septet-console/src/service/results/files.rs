@@ -1,10 +1,6 @@
 //! The files that officers download from an order.
 
-use std::{
-    fs::File,
-    io::{self, Write},
-    sync::Arc,
-};
+use std::{fs::File, io, sync::Arc};
 
 use septet_crypto::{BankId, OrderId};
 use septet_evidence::{check_sealed_bundle, open_bundle};
@@ -12,27 +8,18 @@ use septet_ledger::view::GetOrder;
 use septet_table::{Cell, write_csv, write_xlsx};
 use tokio::task::block_in_place;
 
-use super::{SHARES_EXTENSION, check_collected};
+use super::{Results, SHARES_EXTENSION, check_collected};
 use crate::{
     ErrorCode, Result,
     error::require,
     model::{OrderFile, OrderRecord, ResultRow},
-    service::{Console, Officer, Permission, orders::load_order},
+    service::{ExportedFile, Officer, Permission, exported_file::WriteContent, order_store::load_order},
 };
 
 const DOCUMENT_EXTENSIONS: &[&str] = &["docx", "jpeg", "jpg", "pdf", "png", "tif", "tiff", "txt"];
 const BINARY_TYPE: &str = "application/octet-stream";
 const CSV_TYPE: &str = "text/csv; charset=utf-8";
 const XLSX_TYPE: &str = "application/vnd.openxmlformats-officedocument.spreadsheetml.sheet";
-
-type WriteContent = Box<dyn FnOnce(&mut dyn Write) -> anyhow::Result<()> + Send>;
-
-/// An authorized and logged download. Its content is streamed, so no plaintext reaches the console's disk.
-pub(crate) struct ExportedFile {
-    pub name: String,
-    pub media_type: &'static str,
-    pub write_content: WriteContent,
-}
 
 /// Another bank chose `name`, so it must not make the officer's computer run the file.
 fn restrict_extension(name: String) -> String {
@@ -44,7 +31,7 @@ fn wrap_bytes(bytes: Vec<u8>) -> WriteContent {
     Box::new(move |output| Ok(output.write_all(&bytes)?))
 }
 
-impl Console {
+impl Results {
     pub async fn export_order_file(
         self: &Arc<Self>,
         officer: &Officer,
@@ -59,7 +46,7 @@ impl Console {
         let package_suffix;
         let (suffix, media_type, write_content) = match file {
             // Another bank chose these bytes, so the browser must not render them in the console's origin.
-            OrderFile::Document => ("", BINARY_TYPE, wrap_bytes(self.load_document(order.document_hash)?)),
+            OrderFile::Document => ("", BINARY_TYPE, wrap_bytes(self.order_store.load_document(order.document_hash)?)),
             OrderFile::Targets => ("targets.csv", CSV_TYPE, wrap_bytes(self.export_targets(&order)?)),
             OrderFile::Certificate => {
                 ("certificate.bin", BINARY_TYPE, wrap_bytes(self.export_certificate(order_id).await?))
@@ -74,20 +61,24 @@ impl Console {
                 (package_suffix.as_str(), BINARY_TYPE, write_content)
             }
         };
-        self.log_export(officer, "export_file", order_id, file)?;
+        self.audit_log.log_export(officer, "export_file", order_id, file)?;
         let document_name = order.document_name.filter(|_| file == OrderFile::Document).map(restrict_extension);
         let name = document_name.unwrap_or_else(|| format!("order-{}-{suffix}", &order_id.to_string()[..8]));
         Ok(ExportedFile { name, media_type, write_content })
     }
 
     fn export_targets(&self, order: &OrderRecord) -> Result<Vec<u8>> {
-        let targets =
-            self.load_targets(order.order_id)?.into_iter().map(Cell::from_text).chain(order.lifts.map(Cell::from_text));
+        let targets = self
+            .order_store
+            .load_targets(order.order_id)?
+            .into_iter()
+            .map(Cell::from_text)
+            .chain(order.lifts.map(Cell::from_text));
         Ok(block_in_place(|| write_csv(&["target"], targets.map(|cell| vec![cell])))?)
     }
 
     async fn export_certificate(&self, order_id: OrderId) -> Result<Vec<u8>> {
-        let committed = self.query_ledger(GetOrder(order_id)).await?;
+        let committed = self.ledger.query_ledger(GetOrder(order_id)).await?;
         let committed = committed.ok_or_else(|| ErrorCode::Conflict.with_message("the order is not committed"))?;
         let checkpoint = *committed.certificate.get_checkpoint();
         Ok(self.directory.committees.attach_changes(committed, &checkpoint).to_bytes())

@@ -10,18 +10,32 @@ use std::{
     sync::Arc,
 };
 
-pub(crate) use files::ExportedFile;
+use futures::FutureExt as _;
 use parking_lot::Mutex;
-pub(crate) use result_set::{Flow, ResultSet};
-pub(crate) use selection::{AccountSelection, SelectionStore};
-use septet_crypto::OrderId;
+use septet_config::BankDirectory;
+use septet_crypto::{BankId, OrderId};
+use septet_ledger::Genesis;
 use tokio::task::block_in_place;
 
-use super::{Console, Officer, Permission, orders::load_order};
+use self::selection::SelectionStore;
+pub(crate) use self::{
+    result_set::{Flow, ResultSet},
+    selection::AccountSelection,
+};
 use crate::{
     Result,
     error::require,
     model::{CollectionProgress, OrderRecord, OrderStatus, PageQuery},
+    service::{
+        Environment, Officer, Permission,
+        audit::AuditLog,
+        banks::Banks,
+        ledger::Ledger,
+        operations::Operations,
+        order_store::{OrderStore, load_order},
+        tasks::{JobQueue, TaskSpawner},
+    },
+    storage::Storage,
 };
 
 /// The cache drops its oldest results beyond this many rows, or beyond [`MAX_CACHED_RESULTS`].
@@ -30,14 +44,52 @@ const MAX_CACHED_RESULTS: usize = 64;
 const ROWS_EXTENSION: &str = "rows";
 const SHARES_EXTENSION: &str = "shares";
 
-#[derive(Default)]
-pub(super) struct ResultState {
+pub(crate) struct Results {
+    bank: BankId,
+    genesis: Arc<Genesis>,
+    directory: Arc<BankDirectory>,
+    storage: Arc<Storage>,
+    tasks: TaskSpawner,
+    banks: Arc<Banks>,
+    ledger: Arc<Ledger>,
+    operations: Arc<Operations>,
+    audit_log: Arc<AuditLog>,
+    order_store: Arc<OrderStore>,
     cache: Mutex<VecDeque<(OrderId, Arc<ResultSet>)>>,
     running_collections: Mutex<HashMap<OrderId, CollectionProgress>>,
     selections: SelectionStore,
+    collection_jobs: JobQueue<Self, OrderId>,
 }
 
-impl ResultState {
+impl Results {
+    pub fn new(
+        environment: &Environment,
+        banks: &Arc<Banks>,
+        ledger: &Arc<Ledger>,
+        operations: &Arc<Operations>,
+        audit_log: &Arc<AuditLog>,
+        order_store: &Arc<OrderStore>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            bank: environment.bank,
+            genesis: environment.genesis.clone(),
+            directory: environment.directory.clone(),
+            storage: environment.storage.clone(),
+            tasks: environment.tasks.clone(),
+            banks: banks.clone(),
+            ledger: ledger.clone(),
+            operations: operations.clone(),
+            audit_log: audit_log.clone(),
+            order_store: order_store.clone(),
+            cache: Default::default(),
+            running_collections: Default::default(),
+            selections: Default::default(),
+            collection_jobs: JobQueue::new(&environment.tasks, "collect_result", 64, |results: &Arc<Self>, id| {
+                results.collect_result(id).boxed()
+            }),
+        })
+    }
+
     pub fn get_progress(&self, order_id: OrderId) -> Option<CollectionProgress> {
         self.running_collections.lock().get(&order_id).cloned()
     }
@@ -56,19 +108,13 @@ impl ResultState {
         }
         result
     }
-}
 
-fn format_result_context(order_id: OrderId) -> String {
-    format!("the result of order {order_id}")
-}
-
-impl Console {
     pub fn get_selections(&self) -> &SelectionStore {
-        &self.results.selections
+        &self.selections
     }
 
     /// Removes what the console has collected for an order. Call it before any request is served.
-    pub(super) fn remove_result_files(&self, order_id: OrderId) -> Result<()> {
+    pub fn remove_result_files(&self, order_id: OrderId) -> Result<()> {
         let paths =
             [ROWS_EXTENSION, SHARES_EXTENSION].map(|extension| self.storage.get_result_path(order_id, extension));
         Ok(paths.iter().filter(|path| path.exists()).try_for_each(std::fs::remove_file)?)
@@ -83,7 +129,7 @@ impl Console {
         query: &PageQuery,
     ) -> Result<Arc<ResultSet>> {
         let result = self.load_result(&self.check_result_access(officer, order_id)?)?;
-        self.log_page_view(officer, action, order_id, query)?;
+        self.audit_log.log_page_view(officer, action, order_id, query)?;
         Ok(result)
     }
 
@@ -92,7 +138,7 @@ impl Console {
         let order = self.storage.records.read(|connection| load_order(connection, order_id))?;
         require!(order.recipients.is_some(), NotFound, "an order of kind {} has no result", order.kind);
         require!(order.has_recipient(self.bank), Forbidden, "this bank is not a recipient of the order's result");
-        require!(self.is_recipient(&order), Forbidden, "the order's recipient is a former operator of this bank");
+        require!(self.banks.is_recipient(&order), Forbidden, "the order's recipient is a former operator of this bank");
         require!(
             order.sequence.is_some(),
             Conflict,
@@ -104,7 +150,7 @@ impl Console {
     }
 
     fn load_result(self: &Arc<Self>, order: &OrderRecord) -> Result<Arc<ResultSet>> {
-        if let Some(result) = self.results.get_cached(order.order_id) {
+        if let Some(result) = self.get_cached(order.order_id) {
             return Ok(result);
         }
         check_collected(order)?;
@@ -114,7 +160,7 @@ impl Console {
             self.storage.key.open_value(&format_result_context(order.order_id), &sealed_rows)
         });
         let rows = rows.or_else(|error| self.collect_damaged_result(order.order_id, &error))?;
-        Ok(self.results.insert_cached(order.order_id, ResultSet::new(rows)))
+        Ok(self.insert_cached(order.order_id, ResultSet::new(rows)))
     }
 }
 
@@ -125,4 +171,8 @@ fn check_collected(order: &OrderRecord) -> Result<()> {
         "the banks' decryption shares are still being collected"
     );
     Ok(())
+}
+
+fn format_result_context(order_id: OrderId) -> String {
+    format!("the result of order {order_id}")
 }

@@ -135,7 +135,7 @@ fn render_recipient_inputs(session: &Session, fields: &Fields) -> Markup {
 }
 
 pub fn render_lifted_freeze(session: &Session, fields: &Fields) -> Result<Markup> {
-    let freeze = session.console.get_order(&session.officer, fields.parse_field("targets")?)?.order;
+    let freeze = session.console.queue.get_order(&session.officer, fields.parse_field("targets")?)?.order;
     Ok(html! { (format_count(freeze.target_count, "account")) " frozen in case " (render_case_link(&freeze)) })
 }
 
@@ -154,7 +154,7 @@ pub fn render_form(session: &Session, store: &IntakeStore, intake: &Intake) -> R
             section.card { h2 { "Case" } (render_case_inputs(intake)) }
             @if kind == OrderKind::Unfreeze {
                 input type="hidden" name="targets" value=(fields.get_text("targets"));
-                @let freeze = session.console.get_order(&session.officer, fields.parse_field("targets")?)?.order;
+                @let freeze = session.console.queue.get_order(&session.officer, fields.parse_field("targets")?)?.order;
                 section.card {
                     h2 { "Freeze to lift" }
                     p { (render_lifted_freeze(session, fields)?) }

@@ -33,7 +33,7 @@ use crate::{
     model::has_result,
     service::{
         Console, Permission,
-        orders::{ListConfirmations, PreparedOrder},
+        intake::{ListConfirmations, PreparedOrder},
     },
 };
 
@@ -54,7 +54,7 @@ pub(super) fn create_routes(console: Arc<Console>) -> Routes {
 
 /// Fills `intake` with the case and the recipients of an earlier order.
 fn copy_case(session: &Session, intake: &mut Intake, order_id: OrderId) -> Result<()> {
-    let order = session.console.get_order(&session.officer, order_id)?.order;
+    let order = session.console.queue.get_order(&session.officer, order_id)?.order;
     intake.fields.set_text("court", order.court);
     intake.fields.set_text("case_number", order.case_number);
     if let Some(recipients) = order.recipients.filter(|_| intake.get_kind().is_ok_and(has_result)) {
@@ -98,8 +98,9 @@ async fn start_intake(Extension(store): Store, session: Session) -> Result<Respo
             intake.fields.set_text("targets", parameters.get_text("source"));
         }
         Ok(OrderKind::Freeze) if parameters.is_checked("customer") => {
-            let account = session.console.get_customer(&session.officer, parameters.parse_field("customer")?)?;
-            let accounts = session.console.list_owner_accounts(&session.officer, &account)?;
+            let account =
+                session.console.customers.get_customer(&session.officer, parameters.parse_field("customer")?)?;
+            let accounts = session.console.customers.list_owner_accounts(&session.officer, &account)?;
             intake
                 .fields
                 .set_text("targets", format_accounts(accounts.iter().map(|account| account.account_id).collect()));
@@ -149,7 +150,7 @@ async fn check_intake(Extension(store): Store, session: Result<Session>, request
     match session {
         Ok(session) if session.officer.username == username => {
             let request = upload::build_request(&intake);
-            match async { session.console.prepare_order(&session.officer, &request?).await }.await {
+            match async { session.console.intake.prepare_order(&session.officer, &request?).await }.await {
                 Ok(prepared) => intake.prepared = Some(prepared),
                 Err(error) => intake.error = Some(error),
             }
@@ -174,13 +175,13 @@ async fn edit_intake(Extension(store): Store, session: Session, Path(intake_id):
 /// Checks that the maker means to add `prepared` beside all existing orders, which may have changed since the preview.
 fn check_further_order(session: &Session, prepared: &PreparedOrder, fields: &Fields, has_drafts: bool) -> Result<()> {
     if let Ok(draft_id) = fields.parse_field::<OrderId>("earlier_draft") {
-        let status = session.console.get_order(&session.officer, draft_id)?.order.status;
+        let status = session.console.queue.get_order(&session.officer, draft_id)?.order.status;
         return Err(ErrorCode::Conflict.with_message(format_args!(
             "nothing was stored, because order {draft_id} is no longer a draft: its status is {status}; a checker must \
              withdraw a published order before you send its correction"
         )));
     }
-    let overlap_count = session.console.find_preview_overlaps(prepared)?.total_count;
+    let overlap_count = session.console.intake.find_preview_overlaps(prepared)?.total_count;
     require!(
         fields.has_value("overlap_count", overlap_count) && (!has_drafts || fields.has_value("earlier_draft", "keep")),
         Conflict,
@@ -201,21 +202,21 @@ async fn store_draft(
         exclude_invalid_rows: fields.is_checked("exclude_invalid_rows"),
         accept_ambiguities: fields.is_checked("accept_ambiguities"),
     };
-    let drafts = session.console.list_similar_drafts(prepared)?;
+    let drafts = session.console.intake.list_similar_drafts(prepared)?;
     let order = match fields.parse_field::<OrderId>("earlier_draft").ok() {
         Some(draft_id)
             if drafts.iter().any(|draft| draft.order_id == draft_id)
                 || (drafts.is_empty()
-                    && session.console.is_replaced_draft(draft_id, prepared)?
-                    && !session.console.is_repeated_order(prepared)?) =>
+                    && session.console.intake.is_replaced_draft(draft_id, prepared)?
+                    && !session.console.intake.is_repeated_order(prepared)?) =>
         {
-            session.console.replace_draft(&session.officer, draft_id, prepared, confirmations).await?
+            session.console.intake.replace_draft(&session.officer, draft_id, prepared, confirmations).await?
         }
         _ => {
-            if !session.console.is_repeated_order(prepared)? {
+            if !session.console.intake.is_repeated_order(prepared)? {
                 check_further_order(&session, prepared, &fields, !drafts.is_empty())?;
             }
-            session.console.store_draft(&session.officer, prepared, confirmations)?
+            session.console.intake.store_draft(&session.officer, prepared, confirmations)?
         }
     };
     Ok(Redirect::to(&format!("/orders/{}", order.order_id)))

@@ -14,7 +14,7 @@ use crate::{
     Result,
     http::Path,
     model::{OrderPreview, OrderRecord, RowReport},
-    service::results::ExportedFile,
+    service::ExportedFile,
     time::format_time,
     web::{
         components::{capitalize, format_count, group_digits, render_statistic, render_table},
@@ -143,8 +143,8 @@ pub async fn show_preview(
     let intake = store.get_intake(&session.officer, &intake_id)?;
     let Some(prepared) = &intake.prepared else { return Ok(super::redirect_to_form(&intake).into_response()) };
     let (preview, kind) = (&prepared.preview, intake.get_kind()?);
-    let overlaps = session.console.find_preview_overlaps(prepared)?;
-    let drafts = session.console.list_similar_drafts(prepared)?;
+    let overlaps = session.console.intake.find_preview_overlaps(prepared)?;
+    let drafts = session.console.intake.list_similar_drafts(prepared)?;
     let content = html! {
         @if preview.target_count == 0 {
             p.notice.error role="alert" { "The list has no valid " (get_target_noun(kind)) "." }
@@ -196,7 +196,7 @@ pub async fn export_reported_rows(
             .map(|row| ["Valid", &row.location, &row.target.to_string(), ""].map(Cell::from_text).into()),
     );
     let bytes = tokio::task::block_in_place(|| write_csv(&["Class", "Row", "Content", "Cause"], rows))?;
-    session.console.log_export(&session.officer, "export_reported_rows", "", "")?;
+    session.console.audit_log.log_export(&session.officer, "export_reported_rows", "", "")?;
     Ok(ExportedFile {
         name: "reported-rows.csv".into(),
         media_type: "text/csv",

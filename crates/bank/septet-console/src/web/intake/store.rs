@@ -11,7 +11,7 @@ use super::ticket::TicketKey;
 use crate::{
     ConsoleError, ErrorCode, Result,
     model::parse_text,
-    service::{Console, Officer, orders::PreparedOrder},
+    service::{Console, Officer, intake::PreparedOrder},
     time::get_time_ms,
     web::form::{Fields, to_field_error},
 };
@@ -87,8 +87,10 @@ pub fn generate_id() -> String {
 impl IntakeStore {
     /// Loads the submissions from before the console's restart.
     pub fn open(console: Arc<Console>) -> Self {
-        let entries =
-            console.load_inputs().inspect_err(|error| tracing::warn!(%error, "cannot load the saved order forms"));
+        let entries = console
+            .intake
+            .load_inputs()
+            .inspect_err(|error| tracing::warn!(%error, "cannot load the saved order forms"));
         let to_entry = |(username, expiry_ms, intake)| Entry { username, expiry_ms, intake: Arc::new(intake) };
         Self {
             entries: Mutex::new(entries.unwrap_or_default().into_iter().map(to_entry).collect()),
@@ -103,7 +105,7 @@ impl IntakeStore {
         let (intake, now_ms) = (Arc::new(Intake { intake_id: generate_id(), ..intake }), get_time_ms());
         let entry = Entry { username: username.to_owned(), expiry_ms: now_ms + LIFETIME_MS, intake: intake.clone() };
         let _guard = tokio::task::block_in_place(|| self.write_lock.lock());
-        self.console.save_input(&intake.intake_id, &(username, entry.expiry_ms, &*intake))?;
+        self.console.intake.save_input(&intake.intake_id, &(username, entry.expiry_ms, &*intake))?;
         let mut entries = self.entries.lock();
         let mut byte_count = 0;
         entries.push_front(entry);
@@ -114,7 +116,7 @@ impl IntakeStore {
         });
         let intake_ids = Vec::from_iter(entries.iter().map(|entry| entry.intake.intake_id.clone()));
         drop(entries);
-        self.console.retain_inputs(&intake_ids).map(|()| intake)
+        self.console.intake.retain_inputs(&intake_ids).map(|()| intake)
     }
 
     /// Returns the officer's latest intake for which `is_match` holds.

@@ -30,7 +30,7 @@ const MAX_SELECTED_ORDERS: usize = 1000;
 
 /// Redirects to the page of `order_ids`, to which the browser's history can return without sending a form again.
 fn redirect_to_selection(session: &Session, order_ids: &[OrderId]) -> Result<Redirect> {
-    let numbers = session.console.list_order_numbers(&session.officer, order_ids)?;
+    let numbers = session.console.queue.list_order_numbers(&session.officer, order_ids)?;
     let list = Vec::from_iter(numbers.iter().map(u64::to_string)).join("-");
     Ok(Redirect::to(&format!("/orders/selection?orders={list}")))
 }
@@ -61,14 +61,14 @@ pub async fn show_selection(session: Session) -> Result<Markup> {
     session.officer.check_permission(Permission::DecideOrders)?;
     let parameters = Fields::from_query(&session.uri);
     let numbers: Vec<u64> = parameters.get_text("orders").split('-').filter_map(|number| number.parse().ok()).collect();
-    let order_ids = session.console.list_order_ids(&session.officer, &numbers)?;
+    let order_ids = session.console.queue.list_order_ids(&session.officer, &numbers)?;
     check_selection_size(order_ids.len())?;
     let mut orders = Vec::new();
     for &order_id in &order_ids {
-        let order = session.console.get_order(&session.officer, order_id)?.order;
+        let order = session.console.queue.get_order(&session.officer, order_id)?.order;
         let mut warnings = html! {};
         if get_awaited_role(&order) == Some(session.officer.role) {
-            let review = session.console.review_order(&session.officer, order_id).await?;
+            let review = session.console.queue.review_order(&session.officer, order_id).await?;
             // Each further order would wait for the same timeout.
             if let Some(error) = &review.ledger_error {
                 return Err(ErrorCode::Unavailable.with_message(error));
@@ -94,7 +94,7 @@ pub async fn show_selection(session: Session) -> Result<Markup> {
                     td { (render_case_link(&order)) }
                     td {
                         (describe_scope(order.kind, order.target_count))
-                        small { "From " (session.console.get_bank_name(order.proposer)) }
+                        small { "From " (session.console.banks.get_bank_name(order.proposer)) }
                         (render_excluded_rows(&order))
                         (warnings)
                         @if let Some(recipients) = &order.recipients {
@@ -118,7 +118,7 @@ pub async fn show_selection(session: Session) -> Result<Markup> {
 
 pub async fn approve_orders(Submission(session, fields): Submission) -> Result<Response> {
     let order_ids: Vec<OrderId> = fields.parse_all("order_id")?;
-    let outcomes = session.console.approve_orders(&session.officer, &order_ids).await?;
+    let outcomes = session.console.orders.approve_orders(&session.officer, &order_ids).await?;
     if let [outcome] = &outcomes[..] {
         let redirect = Redirect::to(&format!("/orders/{}", outcome.order_id));
         return outcome.error.clone().map_or(Ok(redirect.into_response()), Err);

@@ -117,12 +117,12 @@ fn respond_to_refusal(
 
 pub async fn reject_order(Path(order_id): Path<OrderId>, submission: Submission) -> Response {
     let Submission(session, fields) = &submission;
-    let result = session.console.reject_order(&session.officer, order_id, fields.get_text("reason")).await;
+    let result = session.console.orders.reject_order(&session.officer, order_id, fields.get_text("reason")).await;
     respond_to_refusal(submission, order_id, &REJECT, result)
 }
 
 pub async fn withdraw_order(Path(order_id): Path<OrderId>, submission: Submission) -> Response {
     let Submission(session, fields) = &submission;
-    let result = session.console.withdraw_order(&session.officer, order_id, fields.get_text("reason")).await;
+    let result = session.console.orders.withdraw_order(&session.officer, order_id, fields.get_text("reason")).await;
     respond_to_refusal(submission, order_id, &WITHDRAW, result)
 }

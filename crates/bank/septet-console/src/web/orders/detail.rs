@@ -75,7 +75,7 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
             OrderStatus::Committed,
             OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement | OrderKind::Balances,
         ) => {
-            if session.console.is_recipient(order) {
+            if session.console.banks.is_recipient(order) {
                 "Every row has been decrypted and verified.".into()
             } else {
                 "The order is in the ledger. This bank is not a recipient of its result.".into()
@@ -195,7 +195,8 @@ pub fn render_banks(session: &Session, detail: &OrderDetail) -> Markup {
 }
 
 pub fn render_particulars(session: &Session, order: &OrderRecord) -> Markup {
-    let lifted_freeze = order.lifts.and_then(|order_id| session.console.get_order(&session.officer, order_id).ok());
+    let lifted_freeze =
+        order.lifts.and_then(|order_id| session.console.queue.get_order(&session.officer, order_id).ok());
     html! {
         dl.card.details {
             dt { "Court" } dd { (order.court) }
@@ -225,7 +226,7 @@ pub fn render_particulars(session: &Session, order: &OrderRecord) -> Markup {
             @if let Some(recipients) = &order.recipients {
                 dt { "Result for" } dd { (render_recipients(&session.console, recipients, order.committed_ms)) }
             }
-            dt { "Proposed by" } dd { (session.console.get_bank_name_at(order.proposer, order.committed_ms)) }
+            dt { "Proposed by" } dd { (session.console.banks.get_bank_name_at(order.proposer, order.committed_ms)) }
             @if order.document_name.is_some() {
                 dt { "Served" } dd { (format_time(order.served_ms)) }
                 dt { "Deadline" } dd { (format_time(order.deadline_ms)) }
@@ -242,13 +243,13 @@ pub fn render_particulars(session: &Session, order: &OrderRecord) -> Markup {
 }
 
 pub async fn show_order(session: Session, Path(order_id): Path<OrderId>) -> Result<Markup> {
-    let detail = session.console.get_order(&session.officer, order_id)?;
+    let detail = session.console.queue.get_order(&session.officer, order_id)?;
     let order = &detail.order;
     // The review reads every target, so the page refreshes it separately.
     let review = if session.is_quick_refresh {
         None
     } else {
-        Some(session.console.review_order(&session.officer, order_id).await?)
+        Some(session.console.queue.review_order(&session.officer, order_id).await?)
     };
     let stale_warning = render_stale_warning(&session).await?;
     let content = html! {

@@ -12,7 +12,7 @@ use axum::routing::{get, post};
 use septet_crypto::OrderId;
 
 use super::{Routes, session::Session};
-use crate::{Result, http::Path, model::OrderFile, service::results::ExportedFile};
+use crate::{Result, http::Path, model::OrderFile, service::ExportedFile};
 
 pub(super) fn create_routes() -> Routes {
     Routes::new()
@@ -28,5 +28,5 @@ pub(super) fn create_routes() -> Routes {
 }
 
 async fn download_file(session: Session, Path((order_id, file)): Path<(OrderId, OrderFile)>) -> Result<ExportedFile> {
-    session.console.export_order_file(&session.officer, order_id, file).await
+    session.console.results.export_order_file(&session.officer, order_id, file).await
 }

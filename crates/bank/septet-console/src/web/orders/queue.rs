@@ -36,7 +36,7 @@ fn render_tabs(session: &Session, current_view: OrderView) -> Result<Markup> {
         nav #views .tabs aria-label="Views" data-live {
             @for (view, label) in views {
                 a href={ "/orders?view=" (view) } aria-current=[(view == current_view).then_some("page")] {
-                    (label) " " span.count { (group_digits(session.console.count_orders(&session.officer, view)?)) }
+                    (label) " " span.count { (group_digits(session.console.queue.count_orders(&session.officer, view)?)) }
                 }
             }
         }
@@ -70,7 +70,7 @@ fn render_queue_cells(session: &Session, order: &OrderRecord) -> Markup {
         td { (render_case_link(order)) }
         td {
             (describe_scope(order.kind, order.target_count))
-            small { "From " (session.console.get_bank_name_at(order.proposer, order.committed_ms)) }
+            small { "From " (session.console.banks.get_bank_name_at(order.proposer, order.committed_ms)) }
         }
         td.nowrap {
             (format_time(order.deadline_ms))
@@ -131,7 +131,7 @@ async fn search_orders(
     filter: &OrderFilter,
     query: &PageQuery,
 ) -> Result<Result<Page<OrderRecord>>> {
-    match session.console.search_orders(&session.officer, filter, query).await {
+    match session.console.queue.search_orders(&session.officer, filter, query).await {
         Err(error) if matches!(error.code, ErrorCode::Forbidden | ErrorCode::Internal) => Err(error),
         result => Ok(result),
     }

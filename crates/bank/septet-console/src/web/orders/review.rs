@@ -64,7 +64,7 @@ pub fn render_overlaps(session: &Session, overlaps: &Page<Overlap>) -> Markup {
             @for Overlap { order, shared_target_count, has_same_document } in &overlaps.items { tr {
                 td { (render_case_link(order)) }
                 td { (describe_scope(order.kind, order.target_count)) }
-                td { (session.console.get_bank_name_at(order.proposer, order.committed_ms)) }
+                td { (session.console.banks.get_bank_name_at(order.proposer, order.committed_ms)) }
                 td {
                     (format_count(*shared_target_count, "target"))
                     @if *has_same_document { small.urgent { "Same document" } }

@@ -40,7 +40,7 @@ pub fn render_recipients(
     recipients: &septet_ledger::Recipients,
     committed_ms: Option<u64>,
 ) -> Markup {
-    let names = recipients.banks.iter().map(|&bank| console.get_bank_name_at(bank, committed_ms));
+    let names = recipients.banks.iter().map(|&bank| console.banks.get_bank_name_at(bank, committed_ms));
     let names: Vec<_> = names.chain(recipients.court_key.map(|_| "the holder of this court key:")).collect();
     html! { (names.join(", ")) @if let Some(key) = recipients.court_key { br; code { (key) } } }
 }
@@ -51,10 +51,10 @@ pub fn render_excluded_rows(order: &OrderRecord) -> Markup {
 }
 
 pub async fn render_stale_warning(session: &Session) -> Result<Markup> {
-    if !session.console.has_stale_orders() {
+    if !session.console.orders.has_stale_orders() {
         return Ok(html! {});
     }
-    let banks = session.console.get_health().await?.banks;
+    let banks = session.console.health.get_health().await?.banks;
     let names = Vec::from_iter(banks.iter().filter(|bank| bank.validator.is_none()).map(|bank| bank.name.as_str()));
     Ok(html! { p.notice.error {
         @if names.len() > MAX_FAULTY_BANKS {
@@ -75,9 +75,9 @@ pub fn render_case_link(order: &OrderRecord) -> Markup {
 pub fn render_pending_lifts(session: &Session, freeze: &OrderRecord) -> Result<Markup> {
     Ok(html! {
         @if freeze.kind == OrderKind::Freeze && freeze.lifted_by.is_none() {
-            @for lift in session.console.list_pending_lifts(&session.officer, freeze.order_id)? {
+            @for lift in session.console.queue.list_pending_lifts(&session.officer, freeze.order_id)? {
                 p.notice.warning {
-                    (session.console.get_bank_name(lift.proposer)) " has already entered a lift of this freeze: "
+                    (session.console.banks.get_bank_name(lift.proposer)) " has already entered a lift of this freeze: "
                     a href={ "/orders/" (lift.order_id) } { (lift.case_number) } " " (render_status(session, &lift))
                 }
             }
@@ -105,7 +105,7 @@ pub fn render_status(session: &Session, order: &OrderRecord) -> Markup {
         OrderStatus::Collecting => ("information", "Decrypting"),
         OrderStatus::Committed if order.lifted_by.is_some() => ("neutral", "Lifted"),
         OrderStatus::Committed if order.kind == OrderKind::Freeze => ("success", "In force"),
-        OrderStatus::Committed if session.console.is_recipient(order) => ("success", "Result ready"),
+        OrderStatus::Committed if session.console.banks.is_recipient(order) => ("success", "Result ready"),
         OrderStatus::Committed => ("success", "Committed"),
         OrderStatus::Rejected => ("error", "Rejected"),
         OrderStatus::Withdrawn => ("neutral", "Withdrawn"),

@@ -52,9 +52,9 @@ pub async fn show_targets(
     Path(order_id): Path<OrderId>,
     Query(query): Query<PageQuery>,
 ) -> Result<Markup> {
-    let order = session.console.get_order(&session.officer, order_id)?.order;
-    let page = session.console.list_targets(&session.officer, order_id, &query)?;
-    let statuses = session.console.query_target_accounts(&page.items).await;
+    let order = session.console.queue.get_order(&session.officer, order_id)?.order;
+    let page = session.console.queue.list_targets(&session.officer, order_id, &query)?;
+    let statuses = session.console.queue.query_target_accounts(&page.items).await;
     let status_by_label: BTreeMap<_, _> = page.items.iter().zip(statuses.iter().flatten()).collect();
     let actions = html! {
         a.button href=(format_file_path(&order, OrderFile::Targets)) { "Download as CSV" }

@@ -103,8 +103,8 @@ fn render_selectable_table(
 }
 
 async fn show_rows(session: Session, Path(order_id): Path<OrderId>, Query(query): Query<PageQuery>) -> Result<Markup> {
-    let result = session.console.view_result(&session.officer, order_id, "view_result", &query)?;
-    let detail = session.console.get_order(&session.officer, order_id)?;
+    let result = session.console.results.view_result(&session.officer, order_id, "view_result", &query)?;
+    let detail = session.console.queue.get_order(&session.officer, order_id)?;
     let page = result.search_rows(&query, &session.console.genesis.currency)?;
     let label = match detail.order.kind {
         OrderKind::Reveal => "Payment reference, account or exact amount",
@@ -126,8 +126,8 @@ async fn show_totals(
     Path(order_id): Path<OrderId>,
     Query(query): Query<PageQuery>,
 ) -> Result<Markup> {
-    let result = session.console.view_result(&session.officer, order_id, "view_totals", &query)?;
-    let detail = session.console.get_order(&session.officer, order_id)?;
+    let result = session.console.results.view_result(&session.officer, order_id, "view_totals", &query)?;
+    let detail = session.console.queue.get_order(&session.officer, order_id)?;
     let page = result.search_totals(&query, &session.console.genesis.currency)?;
     let empty_text = "The result has no payments.";
     let body = html! {
@@ -140,8 +140,9 @@ async fn show_totals(
 }
 
 async fn show_flows(session: Session, Path(order_id): Path<OrderId>) -> Result<Markup> {
-    let result = session.console.view_result(&session.officer, order_id, "view_flows", &PageQuery::default())?;
-    let detail = session.console.get_order(&session.officer, order_id)?;
+    let result =
+        session.console.results.view_result(&session.officer, order_id, "view_flows", &PageQuery::default())?;
+    let detail = session.console.queue.get_order(&session.officer, order_id)?;
     Ok(render_result_page(
         &session,
         &detail,

@@ -53,7 +53,7 @@ fn render_excerpt<T>(
 }
 
 fn render_result(session: &Session, order: &OrderRecord, query: &PageQuery) -> Result<Markup> {
-    let result = session.console.view_result(&session.officer, order.order_id, "view_report", query)?;
+    let result = session.console.results.view_result(&session.officer, order.order_id, "view_report", query)?;
     let table = ResultTable { console: &session.console, account_style: AccountStyle::Complete };
     let (rows, totals) = (query.select_page(&result.rows), result.get_totals());
     let largest_totals = &totals[..totals.len().min(MAX_PRINTED_TOTALS)];
@@ -73,14 +73,15 @@ fn render_result(session: &Session, order: &OrderRecord, query: &PageQuery) -> R
 
 /// Lists the accounts of the lifted freeze `freeze_id`, by whether another freeze covers them now.
 async fn render_lifted_accounts(session: &Session, freeze_id: OrderId) -> Result<Markup> {
-    let accounts = session.console.list_covering_freezes(&session.officer, freeze_id).await?;
+    let accounts = session.console.queue.list_covering_freezes(&session.officer, freeze_id).await?;
     let (free, frozen): (Vec<_>, Vec<_>) = accounts.iter().partition(|(_, freeze_ids)| freeze_ids.is_empty());
     let [printed_free, printed_frozen] =
         [&free, &frozen].map(|accounts| &accounts[..accounts.len().min(MAX_PRINTED_ROWS)]);
     let freeze_ids = BTreeSet::from_iter(printed_frozen.iter().flat_map(|(_, freeze_ids)| freeze_ids));
     // The ledger can have a freeze that this console has not recorded yet.
-    let find_freeze =
-        |order_id: &OrderId| Some((*order_id, session.console.get_order(&session.officer, *order_id).ok()?.order));
+    let find_freeze = |order_id: &OrderId| {
+        Some((*order_id, session.console.queue.get_order(&session.officer, *order_id).ok()?.order))
+    };
     let freezes = BTreeMap::from_iter(freeze_ids.into_iter().filter_map(find_freeze));
     Ok(html! {
         h2 { "Effect of the lift" }
@@ -106,14 +107,14 @@ async fn render_lifted_accounts(session: &Session, freeze_id: OrderId) -> Result
 }
 
 pub async fn show_report(session: Session, Path(order_id): Path<OrderId>) -> Result<Markup> {
-    let (console, detail) = (&session.console, session.console.get_order(&session.officer, order_id)?);
+    let (console, detail) = (&session.console, session.console.queue.get_order(&session.officer, order_id)?);
     let (order, query) = (&detail.order, PageQuery { limit: MAX_PRINTED_ROWS, ..PageQuery::default() });
     require!(
         order.status == OrderStatus::Committed,
         Conflict,
         "the report is available when the order has been executed"
     );
-    let has_result = console.is_recipient(order) && session.officer.has_permission(Permission::ViewResults);
+    let has_result = console.banks.is_recipient(order) && session.officer.has_permission(Permission::ViewResults);
     let (file, command) = if has_result { ("evidence bundle", "audit") } else { ("order's certificate", "order") };
     let lifted_accounts = match order.lifts.or(order.lifted_by.map(|_| order_id)) {
         Some(freeze_id) => Some(render_lifted_accounts(&session, freeze_id).await?),
@@ -130,7 +131,7 @@ pub async fn show_report(session: Session, Path(order_id): Path<OrderId>) -> Res
             .report-body {
                 p.lead {
                     (describe_scope(order.kind, order.target_count)) ". Prepared by " (session.officer.username) " at "
-                    (console.get_bank_name(console.bank)) ", " (format_time(get_time_ms())) "."
+                    (console.banks.get_bank_name(console.bank)) ", " (format_time(get_time_ms())) "."
                     @if console.genesis.test_network.is_some() { strong { " This is a test network." } }
                 }
                 @if let Some(unfreeze_id) = order.lifted_by {
@@ -150,7 +151,7 @@ pub async fn show_report(session: Session, Path(order_id): Path<OrderId>) -> Res
                 } @else if let Some(lifted_accounts) = lifted_accounts {
                     (lifted_accounts)
                 } @else {
-                    @let targets = console.list_targets(&session.officer, order_id, &query)?;
+                    @let targets = console.queue.list_targets(&session.officer, order_id, &query)?;
                     (render_excerpt("Targets", &["Target"], &targets.items, targets.total_count, |label| html! {
                         td { (render_target(label)) }
                     }))

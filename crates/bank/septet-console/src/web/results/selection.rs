@@ -30,7 +30,7 @@ fn derive_key(session: &Session, order_id: OrderId) -> Digest {
 /// Returns the session's selection, or `None` if the officer cannot enter a follow-up order.
 pub fn find_selection(session: &Session, order_id: OrderId) -> Option<AccountSelection> {
     let is_maker = session.officer.has_permission(Permission::EnterOrders);
-    is_maker.then(|| session.console.get_selections().get_selection(derive_key(session, order_id)))
+    is_maker.then(|| session.console.results.get_selections().get_selection(derive_key(session, order_id)))
 }
 
 /// Renders one checkbox of an account. An account has one in each row in which it occurs.
@@ -110,13 +110,13 @@ fn store_selection(
     session.officer.check_permission(Permission::EnterOrders)?;
     let key = derive_key(session, order_id);
     let accounts = result.get_accounts();
-    let (mut selection, mut is_displayed) = (session.console.get_selections().get_selection(key), true);
+    let (mut selection, mut is_displayed) = (session.console.results.get_selections().get_selection(key), true);
     match fields.get_text("select") {
         "all" => selection = AccountSelection::select_all(),
         "none" => selection = AccountSelection::default(),
         _ => is_displayed = apply_checkboxes(&mut selection, accounts, fields)?,
     }
-    session.console.get_selections().set_selection(key, selection.clone());
+    session.console.results.get_selections().set_selection(key, selection.clone());
     require!(
         is_displayed,
         Conflict,
@@ -128,7 +128,8 @@ fn store_selection(
 
 /// Applies the form `fields` to the selection, and returns the selected accounts of all pages.
 pub fn read_selected_accounts(session: &Session, order_id: OrderId, fields: &Fields) -> Result<BTreeSet<AccountId>> {
-    let result = session.console.view_result(&session.officer, order_id, "copy_accounts", &PageQuery::default())?;
+    let result =
+        session.console.results.view_result(&session.officer, order_id, "copy_accounts", &PageQuery::default())?;
     let selection = store_selection(session, order_id, &result, fields)?;
     let accounts: BTreeSet<_> = result.get_accounts().iter().copied().filter(|id| selection.contains(id)).collect();
     require!(!accounts.is_empty(), InvalidInput, "select at least one account in the result first");
@@ -139,7 +140,8 @@ pub async fn update_selection(
     Path(order_id): Path<OrderId>,
     Submission(session, fields): Submission,
 ) -> Result<Redirect> {
-    let result = session.console.view_result(&session.officer, order_id, "select_accounts", &PageQuery::default())?;
+    let result =
+        session.console.results.view_result(&session.officer, order_id, "select_accounts", &PageQuery::default())?;
     store_selection(&session, order_id, &result, &fields)?;
     // Only the path and query of `next` are used, and only if a browser reads them as a path of this origin.
     let next: axum::http::Uri = fields.parse_field("next")?;

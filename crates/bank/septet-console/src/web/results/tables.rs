@@ -76,7 +76,7 @@ impl ResultTable<'_> {
                 } @else {
                     td.urgent colspan="3" { "The home bank did not escrow a valid identity record." }
                 }
-                td { (self.console.get_bank_name(*home_bank)) }
+                td { (self.console.banks.get_bank_name(*home_bank)) }
             },
         }
     }

@@ -1,0 +1,14 @@
+//! The consortium's health.
+
+use axum::{Json, routing::get};
+
+use super::{Caller, Routes};
+use crate::{Result, model::*};
+
+pub(super) fn create_routes() -> Routes {
+    Routes::new().route("/health", get(get_health))
+}
+
+async fn get_health(caller: Caller) -> Result<Json<ConsortiumHealth>> {
+    caller.console.health.get_health().await.map(Json)
+}

@@ -1,0 +1,41 @@
+//! The results and files of orders.
+
+use axum::{Json, routing::get};
+use septet_crypto::OrderId;
+
+use super::{Caller, Routes};
+use crate::{
+    Result,
+    http::{Path, Query},
+    model::*,
+    service::ExportedFile,
+};
+
+pub(super) fn create_routes() -> Routes {
+    Routes::new()
+        .route("/orders/{order_id}/rows", get(get_result_rows))
+        .route("/orders/{order_id}/totals", get(get_result_totals))
+        .route("/orders/{order_id}/files/{file}", get(export_order_file))
+}
+
+async fn get_result_rows(
+    caller: Caller,
+    Path(order_id): Path<OrderId>,
+    Query(query): Query<PageQuery>,
+) -> Result<Json<Page<ResultRow>>> {
+    let result = caller.console.results.view_result(&caller.officer, order_id, "view_result", &query)?;
+    result.search_rows(&query, &caller.console.genesis.currency).map(Json)
+}
+
+async fn get_result_totals(
+    caller: Caller,
+    Path(order_id): Path<OrderId>,
+    Query(query): Query<PageQuery>,
+) -> Result<Json<Page<CounterpartyTotal>>> {
+    let result = caller.console.results.view_result(&caller.officer, order_id, "view_totals", &query)?;
+    result.search_totals(&query, &caller.console.genesis.currency).map(Json)
+}
+
+async fn export_order_file(caller: Caller, Path((order_id, file)): Path<(OrderId, OrderFile)>) -> Result<ExportedFile> {
+    caller.console.results.export_order_file(&caller.officer, order_id, file).await
+}

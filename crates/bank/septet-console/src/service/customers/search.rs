@@ -1,0 +1,145 @@
+//! Search of the bank's own customers, and the accounts that belong to one person.
+
+use std::time::Duration;
+
+use rusqlite::{Connection, OptionalExtension as _, Row};
+use septet_crypto::{AccountId, Digest};
+
+use super::Customers;
+use crate::{
+    ErrorCode, Result,
+    matching::{SearchPattern, derive_identity_key, is_transliteration},
+    model::{CustomerAccount, IdentityRecord, IdentityStatus, Page, PageQuery},
+    service::{Officer, Permission, to_ledger_error},
+    storage::{IndexedTable, RowExt as _, Search, query_rows},
+};
+
+/// A page waits this long for the state of freezes, and otherwise says that it is unknown.
+const FREEZE_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
+
+const ACCOUNTS: IndexedTable = IndexedTable {
+    table: "accounts",
+    view: "account_states",
+    number_column: "account_number",
+    index: "account_search",
+    amount_column: None,
+};
+
+fn read_account(row: &Row<'_>) -> rusqlite::Result<CustomerAccount> {
+    Ok(CustomerAccount {
+        account_id: row.parse_column("account_id")?,
+        identity: row.decode_column("identity")?,
+        identity_status: row.parse_column("identity_status")?,
+        created_ms: row.get("created_ms")?,
+        sequence: row.get("sequence")?,
+    })
+}
+
+/// Returns the account and the id of its registration.
+pub(crate) fn find_account(
+    connection: &Connection,
+    account_id: AccountId,
+) -> Result<Option<(CustomerAccount, Digest)>> {
+    let sql = "SELECT * FROM account_states WHERE account_id = ?";
+    let read_row = |row: &Row<'_>| Ok((read_account(row)?, row.parse_column("operation_id")?));
+    Ok(connection.query_one(sql, [account_id.to_string()], read_row).optional()?)
+}
+
+/// A transliteration can equal another person's number, so it counts only with the same date of birth.
+fn has_same_number(first: &IdentityRecord, second: &IdentityRecord) -> bool {
+    derive_identity_key(&first.identity_number) == derive_identity_key(&second.identity_number)
+        || (first.date_of_birth == second.date_of_birth
+            && is_transliteration(&first.identity_number, &second.identity_number))
+}
+
+impl Customers {
+    pub fn find_customers(&self, officer: &Officer, query: &PageQuery) -> Result<Page<CustomerAccount>> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        self.audit_log.log_page_view(officer, "find_customers", "", query)?;
+        let pattern = SearchPattern::new(&query.search, &self.genesis.currency);
+        self.storage.records.read(|connection| ACCOUNTS.read_page(connection, &pattern, query, read_account))
+    }
+
+    /// Lists the accounts whose identity record is lost, which no search by person can find.
+    pub fn list_unidentified_accounts(&self, officer: &Officer, query: &PageQuery) -> Result<Page<CustomerAccount>> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        self.audit_log.log_page_view(officer, "list_unidentified_accounts", "", query)?;
+        let mut search = Search::new("account_states");
+        search.add_condition("identity_status = 'missing'");
+        self.storage.records.read(|connection| search.read_page(connection, "account_number", query, read_account))
+    }
+
+    pub fn get_customer(&self, officer: &Officer, account_id: AccountId) -> Result<CustomerAccount> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        let account = self.load_account(account_id)?;
+        self.audit_log.log_view(officer, "view_customer", account_id, "").map(|()| account)
+    }
+
+    /// Returns the accounts that have the identity number or the date of birth of `identity`.
+    fn load_similar_accounts(&self, identity: &IdentityRecord) -> Result<Vec<CustomerAccount>> {
+        let sql = "SELECT * FROM account_states WHERE account_number IN (
+                       SELECT account_number FROM accounts WHERE identity_key = derive_identity_key(?)
+                       UNION SELECT rowid FROM account_search WHERE account_search MATCH ?
+                   ) ORDER BY account_number";
+        let date_query = format!("terms : \"{}\"", derive_identity_key(&identity.date_of_birth));
+        let values = (&identity.identity_number, date_query);
+        self.storage.records.read(|connection| query_rows(connection, sql, values, read_account))
+    }
+
+    fn load_owner_accounts(&self, identity: &IdentityRecord) -> Result<Vec<CustomerAccount>> {
+        let mut accounts = self.load_similar_accounts(identity)?;
+        accounts.retain(|account| has_same_number(&account.identity, identity));
+        Ok(accounts)
+    }
+
+    /// Returns every account with the identity number of `account`, in any spelling.
+    pub fn list_owner_accounts(&self, officer: &Officer, account: &CustomerAccount) -> Result<Vec<CustomerAccount>> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        if derive_identity_key(&account.identity.identity_number).is_empty() {
+            return Ok(vec![account.clone()]);
+        }
+        self.load_owner_accounts(&account.identity)
+    }
+
+    /// Returns the accounts with the name and date of birth of `account` and another identity number.
+    pub fn list_namesake_accounts(&self, officer: &Officer, account: &CustomerAccount) -> Result<Vec<CustomerAccount>> {
+        officer.check_permission(Permission::ViewCustomers)?;
+        if account.identity_status == IdentityStatus::Missing {
+            return Ok(Vec::new());
+        }
+        let IdentityRecord { name, date_of_birth, .. } = &account.identity;
+        let mut accounts = self.load_similar_accounts(&account.identity)?;
+        // Either name may have a middle name that the other lacks.
+        let name_pattern = SearchPattern::new(name, &self.genesis.currency);
+        accounts.retain(|CustomerAccount { identity, .. }| {
+            identity.date_of_birth == *date_of_birth
+                && !has_same_number(identity, &account.identity)
+                && (name_pattern.matches_text(&identity.name)
+                    || SearchPattern::new(&identity.name, &self.genesis.currency).matches_text(name))
+        });
+        Ok(accounts)
+    }
+
+    /// Returns how many active freezes cover each of `accounts`.
+    pub async fn count_freezes(&self, accounts: &[CustomerAccount]) -> Result<Vec<usize>> {
+        let account_ids: Vec<_> = accounts.iter().map(|account| account.account_id).collect();
+        let statuses =
+            tokio::time::timeout(FREEZE_QUERY_TIMEOUT, self.ledger.query_current_accounts(&account_ids)).await;
+        Ok(statuses.map_err(to_ledger_error)??.iter().map(|status| status.freeze_order_ids.len()).collect())
+    }
+
+    /// Returns how many accounts with the identity number of `identity` are frozen.
+    pub(super) async fn count_frozen_accounts(&self, identity: &IdentityRecord) -> Result<usize> {
+        let account_ids: Vec<_> =
+            self.load_owner_accounts(identity)?.iter().map(|account| account.account_id).collect();
+        let statuses = self.ledger.query_current_accounts(&account_ids).await?;
+        Ok(statuses.iter().filter(|status| !status.freeze_order_ids.is_empty()).count())
+    }
+
+    pub fn load_account(&self, account_id: AccountId) -> Result<CustomerAccount> {
+        let account = self.storage.records.read(|connection| find_account(connection, account_id))?;
+        let to_error =
+            || ErrorCode::NotFound.with_message(format_args!("account {account_id} is not registered at this bank"));
+        Ok(account.ok_or_else(to_error)?.0)
+    }
+}

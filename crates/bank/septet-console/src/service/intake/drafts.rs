@@ -1,0 +1,413 @@
+//! Turns a maker's input into a preview, and a preview into a draft.
+
+use std::sync::Arc;
+
+use rusqlite::Connection;
+use septet_crypto::{DecodeError, Digest, OrderId, hash_value, parse_pasted_text};
+use septet_ledger::{
+    CaseReference, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MIN_RECIPIENT_BANKS, Order, OrderAction, OrderKind,
+    Recipients, TargetLabel,
+};
+use septet_messages::console::{IntakeDetails, ListReport, Proposal, SignedProposal};
+use septet_table::RowLocation;
+use tokio::task::block_in_place;
+
+use super::{
+    Intake,
+    targets::{TargetList, convert_reports},
+};
+use crate::{
+    ErrorCode, Result,
+    error::require,
+    model::{
+        MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, Overlap, Page, RowReport, TargetRow, has_result,
+    },
+    service::{
+        Officer, Permission, is_control_character,
+        order_store::{OrderContent, compute_intake_hash, find_order, load_order, read_order},
+        orders::{
+            MAX_AMBIGUITY_BYTES, MAX_APPROVAL_PERIOD_DAYS, MAX_DESCRIBED_AMBIGUITIES, build_action,
+            check_approval_deadline, hash_document, normalize_proposal,
+        },
+    },
+    storage::query_rows,
+    time::{DAY_MS, get_ledger_time_ms, get_time_ms},
+};
+
+const DEFAULT_APPROVAL_PERIOD_MS: u64 = 14 * DAY_MS;
+const MAX_PREVIEWED_TARGETS: usize = 100;
+
+/// What a maker has confirmed about the target list of a preview.
+#[derive(Clone, Copy)]
+pub(crate) struct ListConfirmations {
+    pub exclude_invalid_rows: bool,
+    pub accept_ambiguities: bool,
+}
+
+/// An order that has been checked but not stored.
+pub(crate) struct PreparedOrder {
+    pub preview: OrderPreview,
+    content: OrderContent,
+    /// The first row of each target in `content`.
+    locations: Vec<RowLocation>,
+    /// Identifies an order that is entered again.
+    intake_hash: String,
+    has_explicit_approval_deadline: bool,
+    has_explicit_time_of_service: bool,
+}
+
+impl PreparedOrder {
+    pub fn get_proposal(&self) -> &Proposal {
+        &self.content.signed_proposal.proposal
+    }
+
+    /// Returns the valid targets in the order of the file.
+    pub fn list_valid_rows(&self) -> impl Iterator<Item = TargetRow> {
+        sort_by_location(&self.locations, &self.content.targets)
+    }
+
+    /// Returns a detail in which `earlier_order`, which has the same intake hash, differs.
+    fn find_difference(&self, earlier_order: &OrderRecord) -> Option<&'static str> {
+        let Proposal { order, details } = self.get_proposal();
+        // `build_proposal` moves the approval deadline by a millisecond for each withdrawn order.
+        let has_other_period = self.has_explicit_approval_deadline
+            && earlier_order.approval_deadline_ms.abs_diff(order.approval_deadline_ms) >= 1000;
+        let differences = [
+            ("legal basis", earlier_order.legal_basis != details.legal_basis),
+            ("deadline", earlier_order.deadline_ms != details.deadline_ms),
+            ("time of service", self.has_explicit_time_of_service && earlier_order.served_ms != details.served_ms),
+            ("approval deadline", has_other_period),
+        ];
+        differences.into_iter().find_map(|(name, is_different)| is_different.then_some(name))
+    }
+
+    fn check_rows(&self, confirmations: ListConfirmations) -> Result<()> {
+        let ListConfirmations { exclude_invalid_rows, accept_ambiguities } = confirmations;
+        let OrderPreview { invalid_rows, ambiguities, target_count, .. } = &self.preview;
+        if let Some(RowReport { location, cause, .. }) = invalid_rows.first().filter(|_| !exclude_invalid_rows) {
+            let count = invalid_rows.len();
+            return Err(ErrorCode::InvalidTargets
+                .with_message(format_args!("invalid rows: {count}; the first is {location}: {cause}")));
+        }
+        require!(*target_count > 0, InvalidTargets, "the list has no valid target");
+        if let Some(RowReport { location, text, cause }) = ambiguities.first().filter(|_| !accept_ambiguities) {
+            let is_freeze = self.get_proposal().order.get_kind() == OrderKind::Freeze;
+            let effect = if is_freeze { ", and the whole balance of each account is to be frozen" } else { "" };
+            return Err(ErrorCode::InvalidTargets.with_message(format_args!(
+                "ambiguities: {}; the first is {location} {text:?}: {cause}; set accept_ambiguities if the targets are \
+                 correct{effect}",
+                ambiguities.len()
+            )));
+        }
+        Ok(())
+    }
+}
+
+fn sort_by_location(locations: &[RowLocation], labels: &[TargetLabel]) -> impl Iterator<Item = TargetRow> {
+    let mut rows: Vec<_> = locations.iter().zip(labels).collect();
+    block_in_place(|| rows.sort_unstable());
+    rows.into_iter().map(|(location, &target)| TargetRow { location: location.to_string(), target })
+}
+
+fn describe_ambiguities(ambiguities: &[RowReport]) -> Vec<String> {
+    let (described, others) = ambiguities.split_at(ambiguities.len().min(MAX_DESCRIBED_AMBIGUITIES));
+    let describe_row = |RowReport { location, text, cause }: &RowReport| {
+        let line = format!("{location}, \"{text}\": {cause}").replace(is_control_character, " ");
+        line[..line.floor_char_boundary(MAX_AMBIGUITY_BYTES)].to_owned()
+    };
+    let remainder = (!others.is_empty()).then(|| format!("further ambiguous rows: {}", others.len()));
+    described.iter().map(describe_row).chain(remainder).collect()
+}
+
+/// Returns whether `order` has no effect and never will.
+fn is_void(order: &OrderRecord) -> bool {
+    order.lifted_by.is_some() || order.status.is_void()
+}
+
+/// Returns this bank's order with the same case, document and action as `prepared`, unless it is void.
+fn find_repeated_order(connection: &Connection, prepared: &PreparedOrder) -> Result<Option<OrderRecord>> {
+    let sql = "SELECT * FROM order_states WHERE intake_hash = ? OR order_id = ?";
+    let keys = [&prepared.intake_hash, &prepared.content.order_id.to_string()];
+    Ok(query_rows(connection, sql, keys, read_order)?.into_iter().find(|order| !is_void(order)))
+}
+
+fn parse_unfreeze(target: &[u8]) -> Result<OrderAction> {
+    let cause = "the target of an unfreeze is the 64-digit id of one freeze order";
+    let parse_id = |text: &str| text.parse().map_err(|_| DecodeError::new(cause));
+    let freeze_order_id = parse_pasted_text(&String::from_utf8_lossy(target), "", parse_id)
+        .map_err(|error| ErrorCode::InvalidInput.with_message(error))?;
+    Ok(OrderAction::Unfreeze { freeze_order_id })
+}
+
+fn check_request(request: &OrderRequest) -> Result<()> {
+    let (kind, now_ms) = (request.kind, get_time_ms());
+    require!(!request.document.is_empty(), InvalidInput, "the court's document is missing or empty");
+    require!(
+        request.document.len() <= MAX_DOCUMENT_BYTES,
+        TooLarge,
+        "the document exceeds the limit of {} MiB",
+        MAX_DOCUMENT_BYTES >> 20
+    );
+    require!(
+        request.served_ms.unwrap_or(now_ms) <= now_ms + DAY_MS,
+        InvalidInput,
+        "the time of service is in the future"
+    );
+    request.approval_deadline_ms.map(check_approval_deadline).transpose()?;
+    require!(
+        request.approval_deadline_ms.is_none_or(|time_ms| time_ms > get_ledger_time_ms()),
+        InvalidInput,
+        "the approval period has already ended"
+    );
+    require!(
+        !has_result(kind) || request.court_key.is_some() || request.recipient_banks.len() >= MIN_RECIPIENT_BANKS,
+        InvalidInput,
+        "name at least {MIN_RECIPIENT_BANKS} banks as recipients, or the court's key"
+    );
+    let has_recipients = !request.recipient_banks.is_empty() || request.court_key.is_some();
+    require!(
+        has_result(kind) || !has_recipients,
+        InvalidInput,
+        "an order of kind {kind} has no result and takes no recipients"
+    );
+    Ok(())
+}
+
+fn format_replacement_reason(new_id: OrderId) -> String {
+    format!("Replaced by order {new_id}")
+}
+
+impl Intake {
+    /// Like [`Self::prepare_order`], and also compares `request` with the earlier orders.
+    pub async fn preview_order(&self, officer: &Officer, request: &OrderRequest) -> Result<PreparedOrder> {
+        let mut prepared = self.prepare_order(officer, request).await?;
+        prepared.preview.overlaps = self.find_preview_overlaps(&prepared)?;
+        Ok(prepared)
+    }
+
+    /// Returns the stored orders that overlap `prepared` now.
+    pub fn find_preview_overlaps(&self, prepared: &PreparedOrder) -> Result<Page<Overlap>> {
+        self.order_store.find_overlaps(&prepared.content.targets, prepared.get_proposal().order.document_hash, None)
+    }
+
+    /// Returns whether this bank has already entered exactly `prepared`.
+    pub fn is_repeated_order(&self, prepared: &PreparedOrder) -> Result<bool> {
+        let earlier_order = self.storage.records.read(|connection| find_repeated_order(connection, prepared))?;
+        Ok(earlier_order.is_some_and(|earlier_order| prepared.find_difference(&earlier_order).is_none()))
+    }
+
+    /// Checks `request` against the ledger. Invalid rows are part of the preview, not an error.
+    pub async fn prepare_order(&self, officer: &Officer, request: &OrderRequest) -> Result<PreparedOrder> {
+        officer.check_permission(Permission::EnterOrders)?;
+        check_request(request)?;
+        let (action, targets) = self.read_action(request).await?;
+        let ambiguities = convert_reports(targets.ambiguities);
+        let list_report = ListReport {
+            excluded_row_count: targets.invalid_rows.len() as u32,
+            ambiguities: describe_ambiguities(&ambiguities),
+        };
+        let proposal = self.build_proposal(request, action, list_report)?;
+        if let Some(court_key) = request.court_key {
+            self.ledger.check_court_key(&proposal.order.case.court, court_key).await?;
+        }
+        self.audit_log.log_view(
+            officer,
+            "preview_order",
+            "",
+            &format!("{}, case {:?}", request.kind, proposal.order.case.case_number),
+        )?;
+        let preview = OrderPreview {
+            target_count: proposal.order.count_targets(),
+            targets_hash: hash_value("septet/console/target-list/v1", &targets.labels),
+            unregistered_count: targets.unregistered_count,
+            overlaps: Page { items: Vec::new(), total_count: 0 },
+            first_targets: sort_by_location(&targets.locations, &targets.labels).take(MAX_PREVIEWED_TARGETS).collect(),
+            invalid_rows: convert_reports(targets.invalid_rows),
+            duplicate_rows: convert_reports(targets.duplicate_rows),
+            skipped_rows: convert_reports(targets.skipped_rows),
+            ambiguities,
+        };
+        let (order_id, signature) = (proposal.order.compute_id(), self.console_key.sign(&proposal.compute_digest()));
+        let intake_hash = compute_intake_hash(&proposal.order);
+        let signed_proposal = SignedProposal { proposal, signature };
+        let prepared = PreparedOrder {
+            preview,
+            locations: targets.locations,
+            intake_hash,
+            has_explicit_approval_deadline: request.approval_deadline_ms.is_some(),
+            has_explicit_time_of_service: request.served_ms.is_some(),
+            content: OrderContent {
+                order_id,
+                signed_proposal,
+                targets: targets.labels,
+                document: Some(request.document.clone()),
+            },
+        };
+        // A lift that is entered again may itself have ended its freeze.
+        if let OrderAction::Unfreeze { freeze_order_id } = prepared.get_proposal().order.action
+            && self.storage.records.read(|connection| find_repeated_order(connection, &prepared))?.is_none()
+        {
+            self.check_active_freeze(freeze_order_id).await?;
+        }
+        Ok(prepared)
+    }
+
+    async fn read_action(&self, request: &OrderRequest) -> Result<(OrderAction, TargetList)> {
+        let limit = match request.kind {
+            OrderKind::Unfreeze => return Ok((parse_unfreeze(&request.targets)?, TargetList::default())),
+            OrderKind::Freeze => MAX_FREEZE_ACCOUNTS,
+            OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
+            kind @ (OrderKind::Statement | OrderKind::Balances) => {
+                return Err(
+                    ErrorCode::InvalidInput.with_message(format_args!("the console takes no order of kind {kind}"))
+                );
+            }
+        };
+        let mut targets = block_in_place(|| TargetList::read(request))?;
+        let count = targets.labels.len();
+        require!(
+            count <= limit,
+            TooLarge,
+            "the list has {count} targets, and the limit for one {} order is {limit}",
+            request.kind
+        );
+        self.check_targets(request, &mut targets).await?;
+        let recipients = Recipients { banks: request.recipient_banks.clone(), court_key: request.court_key };
+        Ok((build_action(request.kind, &targets.labels, &targets.resolved_targets, recipients), targets))
+    }
+
+    async fn check_active_freeze(&self, freeze_order_id: OrderId) -> Result<()> {
+        let check_active = || -> Result<()> {
+            let freeze = self.storage.records.read(|connection| load_order(connection, freeze_order_id))?;
+            let is_active = freeze.kind == OrderKind::Freeze && freeze.sequence.is_some() && freeze.lifted_by.is_none();
+            require!(is_active, Conflict, "order {freeze_order_id} is not an active freeze");
+            Ok(())
+        };
+        if check_active().is_err() {
+            self.orders.wait_for_synchronization().await?;
+            check_active()?;
+        }
+        Ok(())
+    }
+
+    fn build_proposal(&self, request: &OrderRequest, action: OrderAction, list_report: ListReport) -> Result<Proposal> {
+        let now_ms = get_time_ms();
+        let period_ms = request.deadline_ms.saturating_sub(now_ms) + DEFAULT_APPROVAL_PERIOD_MS;
+        // Fast clocks can have left block time far ahead of this clock.
+        let default_deadline_ms = get_ledger_time_ms() + period_ms.min(MAX_APPROVAL_PERIOD_DAYS * DAY_MS);
+        let mut proposal = Proposal {
+            order: Order {
+                ledger_id: self.genesis.get_ledger_id(),
+                proposer: self.bank,
+                case: CaseReference { court: request.court.clone(), case_number: request.case_number.clone() },
+                document_hash: hash_document(&request.document),
+                details_hash: Digest::default(),
+                approval_deadline_ms: request.approval_deadline_ms.unwrap_or(default_deadline_ms),
+                action,
+            },
+            details: IntakeDetails {
+                legal_basis: request.legal_basis.clone(),
+                served_ms: request.served_ms.unwrap_or(now_ms),
+                deadline_ms: request.deadline_ms,
+                document_name: request.document_name.clone(),
+                list_report,
+            },
+        };
+        normalize_proposal(&mut proposal)?;
+        proposal.order.details_hash = proposal.details.compute_hash();
+        // An order that is entered again after a withdrawal needs a new id, so that earlier approvals do not count.
+        self.storage.records.read(|connection| {
+            while find_order(connection, proposal.order.compute_id())?.is_some_and(|order| is_void(&order)) {
+                proposal.order.approval_deadline_ms -= 1;
+            }
+            Ok(proposal)
+        })
+    }
+
+    /// Returns the other drafts of the same kind for the same case or document, of which `prepared` may be a correction.
+    pub fn list_similar_drafts(&self, prepared: &PreparedOrder) -> Result<Vec<OrderRecord>> {
+        let order = &prepared.get_proposal().order;
+        if self.is_repeated_order(prepared)? {
+            return Ok(Vec::new());
+        }
+        let sql = "SELECT * FROM order_states WHERE in_progress_until_ms >= ? AND status = 'draft'";
+        let drafts =
+            self.storage.records.read(|connection| query_rows(connection, sql, [get_time_ms() as i64], read_order))?;
+        let is_similar = |draft: &OrderRecord| {
+            let has_same_case = draft.court == order.case.court && draft.case_number == order.case.case_number;
+            draft.kind == order.get_kind() && (has_same_case || draft.document_hash == order.document_hash)
+        };
+        Ok(drafts.into_iter().filter(is_similar).collect())
+    }
+
+    /// Withdraws the draft `order_id`, and then stores `prepared`, so that a checker never finds both.
+    pub async fn replace_draft(
+        self: &Arc<Self>,
+        officer: &Officer,
+        order_id: OrderId,
+        prepared: &PreparedOrder,
+        confirmations: ListConfirmations,
+    ) -> Result<OrderRecord> {
+        officer.check_permission(Permission::EnterOrders)?;
+        prepared.check_rows(confirmations)?;
+        let new_id = prepared.content.order_id;
+        let is_new = self.storage.records.read(|connection| find_order(connection, new_id))?.is_none();
+        require!(is_new, Conflict, "the order of this preview has ended; enter the order again");
+        self.orders.withdraw_order(officer, order_id, &format_replacement_reason(new_id)).await.map_err(|error| {
+            let advice = if error.code == ErrorCode::Unavailable { ", so send this form again later" } else { "" };
+            error.code.with_message(format_args!("the correction is not stored{advice}: {}", error.message))
+        })?;
+        self.store_draft(officer, prepared, confirmations)
+    }
+
+    /// Returns whether [`Self::replace_draft`] has withdrawn `order_id` for `prepared`, which it may not have stored.
+    pub fn is_replaced_draft(&self, order_id: OrderId, prepared: &PreparedOrder) -> Result<bool> {
+        let order = self.storage.records.read(|connection| find_order(connection, order_id))?;
+        Ok(order.and_then(|order| order.withdrawal_reason)
+            == Some(format_replacement_reason(prepared.content.order_id)))
+    }
+
+    /// Stores `prepared` as a draft that `officer` has reviewed.
+    ///
+    /// If this bank has already entered the same case, document and action, it returns that order instead.
+    pub fn store_draft(
+        self: &Arc<Self>,
+        officer: &Officer,
+        prepared: &PreparedOrder,
+        confirmations: ListConfirmations,
+    ) -> Result<OrderRecord> {
+        officer.check_permission(Permission::EnterOrders)?;
+        prepared.check_rows(confirmations)?;
+        let PreparedOrder { preview: OrderPreview { invalid_rows, ambiguities, target_count, .. }, content, .. } =
+            prepared;
+        let order_id = content.order_id;
+        let find_earlier_order = |connection: &Connection| find_repeated_order(connection, prepared);
+        let is_new = self.storage.records.read(find_earlier_order)?.is_none()
+            && self.storage.records.read(|connection| find_order(connection, order_id))?.is_none();
+        if is_new {
+            self.order_store.store_content(content, true)?;
+            self.order_store.start_indexing(order_id);
+        }
+        self.storage.records.write(|connection| {
+            if let Some(earlier_order) = find_earlier_order(connection)? {
+                if let Some(name) = prepared.find_difference(&earlier_order) {
+                    let earlier_id = earlier_order.order_id;
+                    let message =
+                        format!("order {earlier_id} has the same content with another {name}; withdraw it first");
+                    return Err(ErrorCode::Conflict.with_message(message));
+                }
+                return Ok(earlier_order);
+            }
+            require!(is_new, Conflict, "the order of this preview has ended; enter the order again");
+            self.order_store.insert_proposal(connection, content, None)?;
+            let sql = "UPDATE orders SET is_draft = TRUE, maker = ? WHERE order_id = ?";
+            connection.execute(sql, (&officer.username, order_id.to_string()))?;
+            let mut detail = format!("targets: {target_count}, excluded invalid rows: {}", invalid_rows.len());
+            if let Some(RowReport { location, cause, .. }) = ambiguities.first() {
+                detail += &format!(", accepted ambiguities: {} ({location}: {cause})", ambiguities.len());
+            }
+            self.audit_log.log_officer_action(connection, officer, "enter_order", order_id, detail)?;
+            load_order(connection, order_id)
+        })
+    }
+}

@@ -1,0 +1,1 @@
+-- The tables of disclosures by account and period.

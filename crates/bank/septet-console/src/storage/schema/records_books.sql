@@ -1,0 +1,1 @@
+-- The tables of the bank's books.

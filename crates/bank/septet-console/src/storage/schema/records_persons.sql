@@ -1,0 +1,1 @@
+-- The tables of searches for a person's accounts.
