@@ -169,6 +169,19 @@ async fn pays_no_row_twice_beside_a_delayed_payment() {
     assert_eq!(payee.sync_balance().await, format!("{}.00", amounts.iter().sum::<u32>() + 319));
 }
 
+/// The payer stops before the commit, so the payee has only a notice, whose receipt is not overdue yet.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn credits_a_payment_without_a_receipt_in_each_sync_that_follows_its_commit() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let arguments = ["pay", &payee.get_address().to_string(), "--amount", "5"];
+    let payment = payer.intercept_payment(&arguments, 0).await.unwrap();
+    assert_eq!(payee.sync_balance().await, "0.00");
+    deliver_payment(network.clients[0].clone(), payment).await;
+    network.wait_for_anchor().await;
+    assert_eq!(payee.sync_balance().await, "5.00");
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn pays_only_the_added_row_from_an_old_copy() {
     let network = Network::start().await;

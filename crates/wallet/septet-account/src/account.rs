@@ -398,6 +398,7 @@ impl Account {
             Input::ReceiveNote(delivery, note) => receiving::credit_delivery(self, step, &delivery, Some(note)),
             Input::ReceiveReceipt(receipt) => receiving::credit_receipt(self, step, *receipt),
             Input::ReceiveNotice { notice, expiry_ms } => notices::receive_notice(self, step, &notice, expiry_ms),
+            Input::CheckNotices => self.notices.advance_lookups(step, self.settings.max_delay_ms),
             Input::MergeSnapshot(bytes) => snapshot::merge_snapshot(self, step, &bytes),
             Input::RecordGap => self.progress.may_lack_payments = true,
             Input::RecordFullScan => self.progress.may_lack_payments = false,

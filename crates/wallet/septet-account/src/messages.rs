@@ -43,6 +43,9 @@ pub enum Input {
     ReceiveReceipt(Box<VerifiedReceipt>),
     /// Looks for a payment if no receipt follows. `expiry_ms` is the block time at which the notice's anchor expires.
     ReceiveNotice { notice: Box<Notice>, expiry_ms: u64 },
+    /// Looks for the payments of all open notices after one random delay, even if their receipts are not overdue. Once
+    /// [`crate::Account::has_due_reads`] is false, the wallet has those that had committed before this input.
+    CheckNotices,
     /// Looks for what a snapshot of [`crate::Account::create_snapshot`] names.
     MergeSnapshot(Vec<u8>),
     /// The mailboxes have lost messages that no snapshot covers.

@@ -100,6 +100,14 @@ impl Notices {
         Some(notice)
     }
 
+    /// Makes all notices due within `max_delay_ms`. The running lookup may precede a commit, so it postpones none.
+    pub fn advance_lookups(&mut self, step: &mut Step, max_delay_ms: u32) {
+        let due_time_ms = step.time_ms + step.generate_number(max_delay_ms);
+        self.notices.values_mut().for_each(|notice| notice.due_time_ms = notice.due_time_ms.min(due_time_ms));
+        self.by_due_time = self.notices.iter().map(|(&key, notice)| (notice.due_time_ms, key)).collect();
+        self.running.clear();
+    }
+
     /// Starts the running lookup again, because its answer will be ignored.
     pub fn restart_lookup(&mut self) {
         self.poll = Poll::default();

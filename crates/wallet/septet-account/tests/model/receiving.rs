@@ -70,6 +70,29 @@ fn finds_a_payment_by_its_notice_after_the_receipt_is_overdue() {
 }
 
 #[test]
+fn finds_a_noticed_payment_in_any_sync_after_its_commit() {
+    // The commit follows no lookup, a lookup whose answer is on its way, or one that has postponed the notice.
+    for completed_step_count in [None, Some(0), Some(1)] {
+        let mut world = create_world(Settings::default(), 100);
+        lose_submission(&mut world);
+        world.replace_disk(PAYER, Default::default());
+        world.read_mailbox(PAYEE);
+        world.run_steps();
+        if let Some(step_count) = completed_step_count {
+            world.run_until(|world| world.wallets[PAYEE].counts.count_requests("FindNotices") == 1);
+            world.deliver_message(0, false);
+            (0..step_count).for_each(|_| world.run_steps());
+        }
+        let (body, proof) = world.replays.pop().unwrap();
+        world.ledger.submit_operation(&body, &proof);
+        world.wallets[PAYEE].inputs.insert(0, Input::CheckNotices);
+        world.run_steps();
+        world.run_until(|world| !world.get_account(PAYEE).has_due_reads());
+        assert_eq!(world.get_balance(PAYEE).total, 30, "{completed_step_count:?}");
+    }
+}
+
+#[test]
 fn follows_a_notice_until_its_anchor_expires() {
     let mut world = create_world(Settings::default(), 100);
     lose_submission(&mut world);

@@ -246,6 +246,10 @@ impl Wallet {
         engine.import_first_circuit(options).await?;
         let read_mailboxes = async {
             self.receive_mail(|| engine.network.read_mail()).await?;
+            // A listener receives the receipts that are still on their way, and has time to wait for overdue ones.
+            if !is_listening {
+                self.apply_input(Input::CheckNotices).await?;
+            }
             let max_routine_count = if options.is_full { u64::MAX } else { MAX_ROUTINE_SEARCH_COUNT };
             self.find_operations(failure_count, note_count, Some(max_routine_count)).await
         };
