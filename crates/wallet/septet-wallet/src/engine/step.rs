@@ -16,8 +16,9 @@ use septet_ledger::{CommitteeEpoch, NetworkFile, Sequence};
 use std::collections::{BTreeMap, VecDeque};
 use tokio::sync::mpsc::UnboundedSender;
 
-/// Banks refuse a proof whose freeze root or anchor is stale, and the next one commits. This many in a row are a failure.
-const MAX_CONSECUTIVE_REFUSALS: usize = 8;
+/// Banks refuse a proof whose freeze root or anchor is stale, and the next one commits. One freeze makes the proofs of
+/// all running attempts stale, so a failure takes this many refusals for each attempt, with no commit in between.
+const MAX_REFUSALS_PER_ATTEMPT: usize = 8;
 /// The last submissions of all 64 subaccounts.
 const MAX_REMEMBERED_SUBMISSIONS: usize = 512;
 
@@ -178,8 +179,11 @@ impl Store {
         if completion.class == RequestClass::Receipt && error.is_some() {
             summary.delivery_failure.clone_from(&error);
         }
+        let count_attempts = || self.account.as_ref().map_or(0, |account| account.get_balance().attempt_count).max(1);
         match error.filter(|_| completion.class == RequestClass::Foreground) {
-            Some(WalletError::Rejected(_)) if self.refusal_count < MAX_CONSECUTIVE_REFUSALS => self.refusal_count += 1,
+            Some(WalletError::Rejected(_)) if self.refusal_count < MAX_REFUSALS_PER_ATTEMPT * count_attempts() => {
+                self.refusal_count += 1;
+            }
             // This step applies the restart, and the core repeats the request.
             Some(WalletError::LostBlocks) | None => {}
             error => summary.failure = error,
