@@ -97,12 +97,8 @@ async fn credits_the_payment_of_a_payer_that_dies_before_its_receipt() {
     assert_eq!(payee.sync_balance().await, "0.00", "a notice alone counts");
     crate::old_copies::deliver_payment(network.clients[0].clone(), operation).await;
     // The notice outlives the payee's directory.
-    payee.restore_from_seed().await;
-    wait_until("the payee has followed the notice", async || {
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-        payee.sync_balance().await == "4.00"
-    })
-    .await;
+    network.wait_for_anchor().await;
+    assert_eq!(payee.restore_from_seed().await["balance"]["available"], "4.00");
     assert_eq!(payer.run_command(&arguments).await["balance"]["available"], "6.00");
     assert_eq!((payee.sync_references().await, payee.sync_balance().await), (Vec::new(), "4.00".to_owned()));
 }
@@ -192,6 +188,8 @@ async fn reports_a_full_mailbox_and_delivers_once_it_has_room() {
     let address = payee.get_address().to_string();
     payer.run_command(&["pay", &address, "--amount", "1"]).await;
     payer.sync_balance().await;
+    // One host can lack the first notice. This one fills its mailbox, so that the next payment has no notice either.
+    User::create(&network, 100).await.intercept_payment(&["pay", &address, "--amount", "1"], 0).await.unwrap();
     let output =
         payer.create_command(&["pay", &address, "--amount", "2"]).stderr(Stdio::piped()).output().await.unwrap();
     let [result, warning] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));

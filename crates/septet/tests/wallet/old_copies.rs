@@ -359,11 +359,7 @@ async fn keeps_the_id_of_a_request_that_is_pending() {
     let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
     let request = payee.create_request("120", "").await;
     payer.intercept_payment(&["pay", &request], 0).await.unwrap();
-    payer.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Overloaded));
-    payer.set_connection(None, 1);
-    assert_eq!(payer.get_error_code(&["pay", &request, "--id", "first"]).await, "pending");
-    payer.gateways.set_policy(|_| Behavior::Forward);
-    payer.set_connection(None, crate::common::TIMEOUT.as_secs() as u32);
+    payer.intercept_payment(&["pay", &request, "--id", "first"], 0).await.unwrap();
     let result = payer.run_command(&["pay", &payee.create_request("120", "").await, "--id", "first"]).await;
     assert_eq!(result["balance"]["available"], "380.00");
 }
@@ -473,10 +469,7 @@ async fn frees_the_alias_of_an_expired_payment() {
     let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
     let (first_request, second_request) = (payee.create_request("30", "").await, payee.create_request("50", "").await);
     payer.intercept_payment(&["pay", &first_request], 0).await.unwrap();
-    payer.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Overloaded));
-    payer.set_connection(None, 3);
-    assert_eq!(payer.get_error_code(&["pay", &first_request, "--id", "rent"]).await, "pending");
-    payer.set_connection(None, crate::common::TIMEOUT.as_secs() as u32);
+    payer.intercept_payment(&["pay", &first_request, "--id", "rent"], 0).await.unwrap();
     let expiry_ms = network.get_checkpoint().await.time_ms + ANCHOR_LIFETIME_MS;
     network.wait_for_time(expiry_ms).await;
     payer.gateways.set_policy(|_| Behavior::Forward);

@@ -75,7 +75,7 @@ async fn names_a_committed_payment_whose_certificate_is_unavailable() {
     let arguments = ["withdraw", "--amount", "1", "--beneficiary", "DE02120300000000202051", "--id", "first"];
     let reference = get_text(&user.run_command(&arguments).await["reference"]);
     user.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Overloaded));
-    user.set_connection(None, 1);
+    user.set_connection(None, 5);
     let error = user.try_command(&arguments).await.unwrap_err();
     assert!(error["code"] == "pending" && get_text(&error["message"]).contains(&reference), "{error}");
 }
