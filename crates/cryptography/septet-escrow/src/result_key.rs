@@ -1,4 +1,4 @@
-//! Encryption of share chunks to an order's recipient.
+//! Encryption of share chunks to an order's recipient, and of claims to a withdrawal's paying bank.
 //!
 //! This is HPKE (RFC 9180) in base mode with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and ChaCha20-Poly1305.
 
@@ -13,6 +13,10 @@ type Kem = hpke::kem::X25519HkdfSha256;
 
 const CHUNK_INFO: &[u8] = b"septet/sealed-chunk/v1";
 const RECORD_INFO: &[u8] = b"septet/sealed-entries/v1";
+const CLAIM_INFO: &[u8] = b"septet/sealed-claim/v1";
+
+/// The bytes that [`ResultPublicKey::seal_claim`] adds to its plaintext: the encapsulated key and the authenticator.
+pub const SEALING_OVERHEAD: usize = 32 + 16;
 
 /// The ledger entries of an order or of its targets, encrypted to the order's recipient.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -43,6 +47,12 @@ impl ResultSecretKey {
         self.open_value(RECORD_INFO, &sealed.0)
     }
 
+    /// Decrypts and decodes the output of [`ResultPublicKey::seal_claim`].
+    pub fn open_claim<T: BorshDeserialize>(&self, sealed: &[u8]) -> Result<T, OpenError> {
+        let (&encapsulated_key, ciphertext) = sealed.split_first_chunk().ok_or(OpenError)?;
+        self.open_value(CLAIM_INFO, &SealedChunk { encapsulated_key, ciphertext: ciphertext.into() })
+    }
+
     fn open_value<T: BorshDeserialize>(&self, info: &[u8], sealed: &SealedChunk) -> Result<T, OpenError> {
         let encapsulated_key = Deserializable::from_bytes(&sealed.encapsulated_key).map_err(|_| OpenError)?;
         let open = hpke::single_shot_open::<ChaCha20Poly1305, HkdfSha256, Kem>;
@@ -70,6 +80,12 @@ impl ResultPublicKey {
     /// Encrypts `record` so that only this recipient can read it.
     pub fn seal_record(&self, record: &impl BorshSerialize, rng: &mut impl CryptoRng) -> SealedRecord {
         SealedRecord(self.seal_value(RECORD_INFO, record, rng))
+    }
+
+    /// Encrypts a withdrawal's `claim` to this bank. The result has no length prefix.
+    pub fn seal_claim(&self, claim: &impl BorshSerialize, rng: &mut impl CryptoRng) -> Vec<u8> {
+        let SealedChunk { encapsulated_key, ciphertext } = self.seal_value(CLAIM_INFO, claim, rng);
+        [&encapsulated_key[..], &ciphertext].concat()
     }
 
     fn seal_value(&self, info: &[u8], value: &impl BorshSerialize, rng: &mut impl CryptoRng) -> SealedChunk {

@@ -57,6 +57,11 @@ impl Beneficiary {
     pub fn get_canonical_form(&self) -> &str {
         &self.canonical_form
     }
+
+    /// Returns the two parts of the canonical form, unless it is an IBAN.
+    pub fn get_bic_and_account(&self) -> Option<(&str, &str)> {
+        self.canonical_form.split_once('/')
+    }
 }
 
 /// Returns `text` in upper-case ASCII, without the invisible characters that mail and chat programs insert.

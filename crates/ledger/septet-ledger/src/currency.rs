@@ -62,6 +62,11 @@ impl Currency {
         digits
     }
 
+    /// Like [`Self::format_number`], with a minus sign if `minor_units` is negative.
+    pub fn format_signed_number(&self, minor_units: i128) -> String {
+        format!("{}{}", if minor_units < 0 { "-" } else { "" }, self.format_number(minor_units.unsigned_abs()))
+    }
+
     /// Writes `minor_units` in currency units with the code, such as `1234.50 EUR`.
     pub fn format_amount(&self, minor_units: impl Into<u128>) -> String {
         format!("{} {}", self.format_number(minor_units), self.code)

@@ -57,12 +57,12 @@ pub struct Withdrawal {
     pub amount: NonZeroU64,
     /// The bank that pays the amount out.
     pub paying_bank: BankId,
-    /// A hiding commitment to the beneficiary, which the customer opens to the paying bank.
+    /// A hiding commitment to the beneficiary, which a claim opens to the paying bank.
     pub beneficiary_commitment: Digest,
 }
 
 /// An absent withdrawal is encoded as zeros, so that it has the size of a present one.
-const NO_WITHDRAWAL: [u8; 41] = [0; 41];
+pub(crate) const NO_WITHDRAWAL: [u8; 41] = [0; 41];
 
 pub(crate) fn write_withdrawal<W: io::Write>(withdrawal: &Option<Withdrawal>, writer: &mut W) -> io::Result<()> {
     match withdrawal {

@@ -1,14 +1,24 @@
-//! What a customer gives the paying bank to have a withdrawal paid out or returned.
+//! What the paying bank needs to have a withdrawal paid out or returned.
 
-use crate::{OutputNote, PaymentReference};
+use crate::{NOTE_CIPHERTEXT_SIZE, NoteCiphertext, OutputNote, PaymentReference, Withdrawal};
 use borsh::{BorshDeserialize, BorshSerialize};
+use rand_core::CryptoRng;
 use septet_crypto::{
-    AccountId, Amount, DecodeError, Digest, FieldElement, Note, decode_bech32, encode_bech32, hash_value,
+    AccountId, Amount, DecodeError, Digest, FieldElement, Note, decode, decode_bech32, encode, encode_bech32,
+    hash_value,
 };
+use septet_escrow::{ResultPublicKey, ResultSecretKey, SEALING_OVERHEAD};
 use std::{fmt, str::FromStr};
 
 const CLAIM_PREFIX: &str = "septetclaim";
 const RETURN_CLAIM_PREFIX: &str = "septetreturn";
+const SEALED_CLAIM_VERSION: u8 = 1;
+/// Starts the id of a return's deposit. The withdrawal's sequence number follows, and ends the id's unique prefix.
+const RETURN_ID_PREFIX: &[u8; 8] = b"return/1";
+const RETURN_ID_PADDING: [u8; 12] = [0; 12];
+
+/// The version, the blinding and the beneficiary of a claim, padded with zeros.
+type ClaimPlaintext = [u8; NOTE_CIPHERTEXT_SIZE - SEALING_OVERHEAD];
 
 /// The opening of a withdrawal's beneficiary commitment, written `septetclaim1...`. Whoever presents it, the bank
 /// pays `beneficiary`, so a stolen claim is worth nothing.
@@ -31,6 +41,34 @@ impl WithdrawalClaim {
     /// Returns the value that the payment's `beneficiary_commitment` must equal.
     pub fn compute_commitment(&self) -> Digest {
         Self::commit_beneficiary(&self.beneficiary, &self.blinding)
+    }
+
+    /// Returns the ciphertext of a withdrawal's empty output, from which the owner of `result_key` reads the claim.
+    ///
+    /// Returns `None` if `beneficiary` is too long, which no [`crate::Beneficiary`] is.
+    pub fn seal(
+        beneficiary: &str,
+        blinding: &[u8; 32],
+        result_key: &ResultPublicKey,
+        rng: &mut impl CryptoRng,
+    ) -> Option<NoteCiphertext> {
+        let mut plaintext: ClaimPlaintext = [0; _];
+        (SEALED_CLAIM_VERSION, blinding, beneficiary).serialize(&mut &mut plaintext[..]).ok()?;
+        result_key.seal_claim(&plaintext, rng).try_into().ok().map(NoteCiphertext)
+    }
+
+    /// Returns the claim that [`Self::seal`] has encrypted to `result_key`, if it opens the commitment of `terms`.
+    pub fn open(
+        reference: PaymentReference,
+        terms: &Withdrawal,
+        sealed_claim: &NoteCiphertext,
+        result_key: &ResultSecretKey,
+    ) -> Option<Self> {
+        let plaintext: ClaimPlaintext = result_key.open_claim(&sealed_claim.0).ok()?;
+        let (blinding, beneficiary) =
+            BorshDeserialize::deserialize(&mut plaintext.strip_prefix(&[SEALED_CLAIM_VERSION])?).ok()?;
+        let claim = Self { reference, beneficiary, blinding };
+        (claim.compute_commitment() == terms.beneficiary_commitment).then_some(claim)
     }
 }
 
@@ -66,6 +104,18 @@ pub struct ReturnClaim {
 }
 
 impl ReturnClaim {
+    /// Returns the id of the deposit that returns the withdrawal `reference`. The ledger accepts it once.
+    pub fn derive_deposit_id(reference: PaymentReference) -> Digest {
+        let bytes = encode(&(RETURN_ID_PREFIX, reference, RETURN_ID_PADDING));
+        Digest(bytes.try_into().expect("the fields have 32 bytes"))
+    }
+
+    /// Reverses [`Self::derive_deposit_id`]. Returns `None` for the id of an ordinary deposit.
+    pub fn parse_deposit_id(deposit_id: &Digest) -> Option<PaymentReference> {
+        let (reference, padding): (_, [u8; 12]) = decode(deposit_id.0.strip_prefix(RETURN_ID_PREFIX)?).ok()?;
+        (padding == RETURN_ID_PADDING).then_some(reference)
+    }
+
     /// Returns whether the claim opens `output`, the escrowed output of its withdrawal.
     pub fn is_opening_of(&self, output: &OutputNote) -> bool {
         let note = Note { owner: self.account_id, amount: Amount::ZERO, is_registered: false, blinding: self.blinding };

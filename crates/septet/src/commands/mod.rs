@@ -2,6 +2,7 @@
 
 mod audit;
 mod bank;
+mod book_report;
 mod ceremony;
 mod circuits;
 mod committee;

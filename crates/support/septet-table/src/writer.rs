@@ -1,5 +1,7 @@
 //! Writes CSV and XLSX files in which no text is evaluated as a formula.
 
+use std::io::{self, Write};
+
 use rust_xlsxwriter::{Format, Workbook, Worksheet, XlsxError};
 
 use crate::TableError;
@@ -53,17 +55,39 @@ fn escape_formulas(text: &str) -> String {
     escaped_text
 }
 
-/// Returns a UTF-8 CSV file with a byte-order mark, from which spreadsheets recognize the encoding.
-pub fn write_csv(header: &[&str], rows: impl IntoIterator<Item = Vec<Cell>>) -> Result<Vec<u8>, TableError> {
-    let mut writer = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(Vec::from("\u{feff}"));
-    for row in std::iter::once(header.iter().map(Cell::from_text).collect()).chain(rows) {
+/// Writes a UTF-8 CSV file with a byte-order mark, from which spreadsheets recognize the encoding.
+pub struct CsvWriter<W: Write>(csv::Writer<W>);
+
+impl<W: Write> CsvWriter<W> {
+    /// Starts the file with `header`.
+    pub fn new(mut output: W, header: &[&str]) -> io::Result<Self> {
+        output.write_all("\u{feff}".as_bytes())?;
+        let mut writer = Self(csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output));
+        writer.write_row(&Vec::from_iter(header.iter().map(Cell::from_text))).map(|()| writer)
+    }
+
+    /// Appends `row`, which must have as many cells as the header.
+    pub fn write_row(&mut self, row: &[Cell]) -> io::Result<()> {
         let fields = row.iter().map(|cell| match cell.parse_number() {
             Some(_) => cell.as_str().to_owned(),
             None => escape_formulas(cell.as_str()),
         });
-        writer.write_record(fields).map_err(|error| TableError::Write(error.to_string()))?;
+        Ok(self.0.write_record(fields)?)
     }
-    writer.into_inner().map_err(|error| TableError::Write(error.to_string()))
+
+    /// Flushes the output, and returns it.
+    pub fn finish(self) -> io::Result<W> {
+        self.0.into_inner().map_err(csv::IntoInnerError::into_error)
+    }
+}
+
+/// Returns the file that a [`CsvWriter`] writes.
+pub fn write_csv(header: &[&str], rows: impl IntoIterator<Item = Vec<Cell>>) -> Result<Vec<u8>, TableError> {
+    let file = CsvWriter::new(Vec::new(), header).and_then(|mut writer| {
+        rows.into_iter().try_for_each(|row| writer.write_row(&row))?;
+        writer.finish()
+    });
+    file.map_err(|error| TableError::Write(error.to_string()))
 }
 
 /// Returns a workbook with one sheet. A number of more than 15 digits is written as text, so that it stays exact.

@@ -3,6 +3,7 @@
 //! The property tests of this crate and the fuzz target in `fuzz/` share this table. No product crate depends on it.
 
 mod binary;
+mod books;
 mod bundles;
 mod frames;
 mod generator;
@@ -30,6 +31,14 @@ pub const LEDGER_DECODERS: &[Decoder] = &[store::DECODER, bundles::EVIDENCE_DECO
 
 /// Lists every decoder.
 pub fn list_decoders() -> Vec<Decoder> {
-    [binary::DECODERS, frames::DECODERS, mailbox::DECODERS, oblivious::DECODERS, text::DECODERS, LEDGER_DECODERS]
-        .concat()
+    [
+        binary::DECODERS,
+        books::DECODERS,
+        frames::DECODERS,
+        mailbox::DECODERS,
+        oblivious::DECODERS,
+        text::DECODERS,
+        LEDGER_DECODERS,
+    ]
+    .concat()
 }

@@ -48,7 +48,7 @@ pub const DECODERS: &[Decoder] = &[
 ];
 
 /// The text form of a parsed value parses to the same value.
-fn check_text<T: FromStr + Display + Debug + PartialEq>(input: &[u8]) -> bool {
+pub fn check_text<T: FromStr + Display + Debug + PartialEq>(input: &[u8]) -> bool {
     let value = String::from_utf8_lossy(input).parse::<T>();
     value.inspect(|value| assert_eq!(value.to_string().parse::<T>().ok().as_ref(), Some(value))).is_ok()
 }

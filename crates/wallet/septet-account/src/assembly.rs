@@ -6,6 +6,8 @@ use crate::ciphertext::encrypt_note;
 use crate::state_record::{RecordKind, StateRecord};
 use crate::{Destination, Instruction, Memo, Notice, PaymentLabel, Recipient, Terms, Witness};
 use borsh::BorshSerialize;
+use rand::SeedableRng as _;
+use rand_chacha::ChaCha20Rng;
 use septet_crypto::{AccountState, Amount, Hasher, Note, NoteCommitment, Subaccount};
 use septet_ledger::{
     AccountBody, AccountKind, NoteTag, OutputNote, SweepBody, TransitionHeader, Withdrawal, WithdrawalClaim,
@@ -121,13 +123,17 @@ pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &W
                 paying_bank: *paying_bank,
                 beneficiary_commitment: WithdrawalClaim::commit_beneficiary(beneficiary.as_str(), &blinding),
             };
-            (None, Memo::default(), None, Some(withdrawal))
+            let result_key = &witness.result_keys[paying_bank.to_index()];
+            let mut rng = ChaCha20Rng::from_seed(keys.derive_output_secret(&salt).to_bytes());
+            let sealed_claim = WithdrawalClaim::seal(beneficiary.as_str(), &blinding, result_key, &mut rng)?;
+            (None, Memo::default(), None, Some((withdrawal, sealed_claim)))
         }
         Purpose::Payment(instruction) => {
             (instruction.get_address(), instruction.to_terms().memo, instruction.get_request(), None)
         }
         _ => (None, Memo::default(), None, None),
     };
+    let (withdrawal, sealed_claim) = withdrawal.unzip();
     let encryption_key = address.map(|address| address.encryption_key);
     let output = OutputNote {
         commitment: inputs.output_commitment,
@@ -135,7 +141,8 @@ pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &W
             || NoteTag(keys.derive_output_tag(&salt)),
             |request| request.get_lookup_tag().derive_payment_tag((&state_nullifier).into()),
         ),
-        ciphertext: encrypt_note(&keys.derive_output_secret(&salt), encryption_key, &note, &memo, request),
+        ciphertext: sealed_claim
+            .unwrap_or_else(|| encrypt_note(&keys.derive_output_secret(&salt), encryption_key, &note, &memo, request)),
     };
     let body = AccountBody {
         header,

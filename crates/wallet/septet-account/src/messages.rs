@@ -6,7 +6,8 @@ use crate::{
     PaymentRequest, ProofTask, RestartCutoff, SentPayment,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{Address, FreezeWitness, Month, MonthKey, Note, NotePath, Nullifier};
+use septet_crypto::{Address, BANK_COUNT, FreezeWitness, Month, MonthKey, Note, NotePath, Nullifier};
+use septet_escrow::ResultPublicKey;
 use septet_ledger::{Anchor, BeneficiaryError, NoteTag, OutputNote, PaymentReference, Sequence};
 use septet_proof::Proof;
 
@@ -161,6 +162,8 @@ pub struct Witness {
     pub paths: Vec<NotePath>,
     /// The account's leaf in the freeze tree, or `None` if it is frozen. A sweep and an opening ignore it.
     pub freeze_witness: Option<FreezeWitness>,
+    /// The banks' current result keys. A withdrawal encrypts its claim to that of its paying bank.
+    pub result_keys: [ResultPublicKey; BANK_COUNT],
 }
 
 /// Lets a payee find a payment whose payer stops between the commit and the receipt.

@@ -97,7 +97,8 @@ impl Network {
             month_key.ok_or_else(|| NetworkError::from_unavailable("the ledger has no monthly key yet"))?;
         let anchor_expiry_ms = anchor.time_ms + self.shared.get_committees().get_genesis().anchor_lifetime_ms;
         let freeze_witness = gap.map(FreezeWitness::Gap);
-        Ok(Witness { circuit_version, anchor, anchor_expiry_ms, month, month_key, paths, freeze_witness })
+        let result_keys = self.shared.get_committees().get_newest().list_result_keys();
+        Ok(Witness { circuit_version, anchor, anchor_expiry_ms, month, month_key, paths, freeze_witness, result_keys })
     }
 
     /// Fetches the parts of a witness that depend on no note, which shows whether the ledger is reachable.

@@ -62,6 +62,7 @@ fn reads_whole_history(query: &Query) -> bool {
         Query::GetBlocks(_)
             | Query::ListCheckpoints(_)
             | Query::ListEntries(_)
+            | Query::ListBookEntries(_)
             | Query::HashEntries(_)
             | Query::ListCeremonyEntries(_)
     )

@@ -135,7 +135,16 @@ impl CertifiedView {
         self.read_bodies(sequences.iter().copied().zip(records).collect())
     }
 
-    fn read_bodies(&self, mut records: Vec<(Sequence, EntryRecord)>) -> ReadResult<Vec<StoredEntry>> {
+    fn read_bodies(&self, records: Vec<(Sequence, EntryRecord)>) -> ReadResult<Vec<StoredEntry>> {
+        self.map_bodies(records, |sequence, record, body| self.tables.decode_body(sequence, record, body))
+    }
+
+    /// Applies `convert_body` to the unchecked bodies of `records`, up to the one that reaches [`RESULT_SIZE_TARGET`].
+    pub(super) fn map_bodies<T: Send>(
+        &self,
+        mut records: Vec<(Sequence, EntryRecord)>,
+        convert_body: impl Fn(Sequence, &EntryRecord, &[u8]) -> crate::error::Result<T> + Sync,
+    ) -> ReadResult<Vec<T>> {
         truncate_to_result_size(&mut records, |(_, record)| record.body_size.into());
         let groups = records.chunk_by(|(_, left), (_, right)| {
             right
@@ -148,7 +157,7 @@ impl CertifiedView {
             let bytes = self.tables.log.file.read_bytes(start, (end - start) as usize)?;
             let decode_body = |(sequence, record): &(Sequence, EntryRecord)| {
                 let body = &bytes[(record.body_offset - start) as usize..][..record.body_size as usize];
-                self.tables.decode_body(*sequence, record, body)
+                convert_body(*sequence, record, body)
             };
             group.iter().map(decode_body).collect::<Result<Vec<_>, _>>()
         };

@@ -2,6 +2,7 @@
 
 mod actions;
 mod bank;
+mod books;
 mod fetched;
 mod history;
 mod index_repair;

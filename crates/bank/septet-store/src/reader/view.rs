@@ -67,6 +67,7 @@ impl CertifiedView {
             Query::ListResolutions(query) => self.wrap_answer(query),
             Query::ListBlames(query) => self.wrap_answer(query),
             Query::ListBankActions(query) => self.wrap_answer(query),
+            Query::ListBookEntries(query) => self.wrap_answer(query),
             Query::GetIssuance(query) => self.wrap_answer(query),
             Query::GetRules(query) => self.wrap_answer(query),
             Query::GetCourtKeys(query) => self.wrap_answer(query),

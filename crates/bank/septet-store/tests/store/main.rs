@@ -5,6 +5,7 @@ mod archive;
 mod archived_snapshots;
 mod bank_actions;
 mod base_state;
+mod books;
 mod circuits;
 mod consortium;
 mod freezes;

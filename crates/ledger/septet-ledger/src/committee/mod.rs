@@ -163,6 +163,11 @@ impl Committee {
         &self.members
     }
 
+    /// Returns the banks' result keys, in order.
+    pub fn list_result_keys(&self) -> [ResultPublicKey; BANK_COUNT] {
+        self.get_members().each_ref().map(|member| member.result_key)
+    }
+
     /// Returns the process that authenticates its connections with `key`.
     pub fn identify_key(&self, key: &PublicKey) -> Option<(BankId, Role)> {
         let mut processes = BankId::ALL.into_iter().flat_map(|bank| Role::ALL.map(|role| (bank, role)));

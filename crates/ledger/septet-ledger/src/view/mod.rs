@@ -5,6 +5,7 @@
 
 mod actions;
 mod bank;
+mod books;
 mod history;
 mod month_keys;
 mod payment_keys;
@@ -17,6 +18,7 @@ pub use crate::execution::{
 };
 pub use actions::*;
 pub use bank::*;
+pub use books::*;
 pub use history::*;
 pub use month_keys::*;
 pub use payment_keys::*;
@@ -162,6 +164,7 @@ define_queries! {
     FindTags -> Vec<Option<Sequence>>,
     FindLeafOrigins -> Vec<LeafOrigin>,
     CountEntriesBefore -> u64,
+    ListBookEntries -> BookPage,
 }
 
 impl Query {

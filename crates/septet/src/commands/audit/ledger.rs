@@ -1,7 +1,7 @@
 //! `septet audit ledger`.
 
-use super::format_banks;
-use crate::commands::{bank::DirectoryOption, circuits::CircuitReport};
+use super::{books::MomentOptions, format_banks};
+use crate::commands::{bank::DirectoryOption, book_report::format_book_report, circuits::CircuitReport};
 use crate::output::Output;
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -24,6 +24,8 @@ pub struct LedgerOptions {
     /// [default: a temporary directory]
     #[arg(long, value_name = "DIRECTORY")]
     work_directory: Option<PathBuf>,
+    #[command(flatten)]
+    moment: MomentOptions,
 }
 
 impl LedgerOptions {
@@ -39,7 +41,7 @@ impl LedgerOptions {
             download_base_state(validator, genesis, path).await?;
             let mut store = Store::open(path, genesis.clone())?;
             replay_blocks(validator, committees, &mut store, status.certified_checkpoint, output).await?;
-            print_report(&store, output)
+            print_report(&store, genesis, &self.moment, output)
         })
     }
 }
@@ -99,7 +101,16 @@ async fn replay_blocks(
     Ok(store.get_reader().record_certified(target)?)
 }
 
-fn print_report(store: &Store, output: Output) -> Result<()> {
+/// A [`serde_json::Value`] cannot hold the sums of the books, which can exceed 64 bits.
+#[derive(serde::Serialize)]
+struct AuditReport {
+    #[serde(flatten)]
+    value: serde_json::Value,
+    books: septet_books::BookReport,
+}
+
+fn print_report(store: &Store, genesis: &Genesis, moment: &MomentOptions, output: Output) -> Result<()> {
+    let books = moment.compute_report(store, genesis)?;
     let state = store.get_state();
     let (height, entry_count) = (state.checkpoint.height, state.checkpoint.entry_count);
     let circuits = CircuitReport::new(&state.parameters, &state.extension.circuits);
@@ -107,7 +118,9 @@ fn print_report(store: &Store, output: Output) -> Result<()> {
         "The ledger is valid up to certified checkpoint {height}, with {entry_count} entries.\n\
          Payment proofs are not stored, so they were not checked again.\n\
          {circuits}\n\
+         {}\n\
          Committed orders: {}\n",
+        format_book_report(&books, &genesis.currency),
         state.orders.len()
     );
     let mut orders = Vec::new();
@@ -156,5 +169,5 @@ fn print_report(store: &Store, output: Output) -> Result<()> {
         "orders": orders,
         "bad_dealers": state.keys.bad_dealers,
     });
-    output.print(&value, text)
+    output.print(&AuditReport { value, books }, text)
 }

@@ -1,6 +1,7 @@
 //! `septet audit`: checks that need no trust in any bank.
 
 mod batch;
+pub(super) mod books;
 mod bundle;
 pub(super) mod certificate;
 mod ledger;
@@ -20,7 +21,7 @@ pub enum AuditCommand {
     Verify(bundle::VerifyOptions),
     /// Check a commit certificate offline
     Certificate(certificate::CertificateOptions),
-    /// Execute a bank's whole ledger again, and list every order ever committed
+    /// Execute a bank's whole ledger again, recompute the banks' positions, and list every order ever committed
     Ledger(ledger::LedgerOptions),
     /// Create a key with which a court receives results that no bank can read, or print its public key
     CourtKey(bundle::CourtKeyOptions),

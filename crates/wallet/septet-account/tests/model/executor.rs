@@ -95,6 +95,7 @@ impl Bank {
                     month_key: *month_key,
                     paths: self.tree.compute_paths(&positions),
                     freeze_witness: FreezeTree::default().find_gap(&account_id).map(FreezeWitness::Gap),
+                    result_keys: state.get_committee(&self.bank.genesis).list_result_keys(),
                 }))
             }
             Request::Prove(task) => {

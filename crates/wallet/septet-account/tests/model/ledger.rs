@@ -14,9 +14,13 @@ use septet_ledger::{
 use septet_proof::{AccountAction, Proof, TransitionInputs, TransitionWitness, circuit::synthesize_assignment};
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::rc::Rc;
+use std::sync::LazyLock;
 
 pub const ANCHOR_LIFETIME_MS: u64 = 120_000;
 const MONTH_MS: u64 = 50_000;
+
+static RESULT_KEYS: LazyLock<[septet_escrow::ResultPublicKey; BANK_COUNT]> =
+    LazyLock::new(|| BankId::ALL.map(|bank| septet_fixtures::derive_result_key(bank).get_public_key()));
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub enum Restriction {
@@ -354,6 +358,7 @@ impl Ledger {
             month_key: self.get_month_key(month),
             paths: self.tree.compute_paths(positions),
             freeze_witness: self.get_freeze_witness(account),
+            result_keys: *RESULT_KEYS,
         }
     }
 

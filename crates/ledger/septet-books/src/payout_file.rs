@@ -1,0 +1,127 @@
+//! Approved payouts as the ISO 20022 message pain.001.001.09.
+
+use crate::{
+    Day,
+    xml::{MessageWriter, write_message},
+};
+use septet_crypto::{Amount, BankId, LedgerId, hash_value};
+use septet_ledger::{Beneficiary, BeneficiaryError, Currency, PaymentReference};
+use std::{
+    io::{self, Write},
+    str::FromStr,
+};
+
+/// The customary value of a mandatory field that the sender does not know.
+const NOT_PROVIDED: &str = "NOTPROVIDED";
+
+/// The bank's own account from which it pays, written like a [`Beneficiary`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct DebtorAccount(Beneficiary);
+
+/// Text that is not a [`DebtorAccount`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("invalid debtor account: {}", .0.to_string().replace("the beneficiary", "the text"))]
+pub struct DebtorAccountError(BeneficiaryError);
+
+impl FromStr for DebtorAccount {
+    type Err = DebtorAccountError;
+
+    fn from_str(text: &str) -> Result<Self, DebtorAccountError> {
+        text.parse().map(Self).map_err(DebtorAccountError)
+    }
+}
+
+/// One payment of a [`PayoutFile`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PayoutInstruction {
+    /// The withdrawal, which becomes the end-to-end id.
+    pub reference: PaymentReference,
+    /// The amount in minor units.
+    pub amount: Amount,
+    /// The account to pay.
+    pub beneficiary: Beneficiary,
+}
+
+/// The payouts that a bank hands to its payment system.
+#[derive(Clone, Debug)]
+pub struct PayoutFile {
+    /// The ledger.
+    pub ledger_id: LedgerId,
+    /// Its currency.
+    pub currency: Currency,
+    /// The paying bank.
+    pub bank: BankId,
+    /// That bank's name.
+    pub bank_name: String,
+    /// The account to debit.
+    pub debtor_account: DebtorAccount,
+    /// The time of the file, whose day is the requested execution date.
+    pub time_ms: u64,
+    /// The payments. The schema needs at least one.
+    pub instructions: Vec<PayoutInstruction>,
+}
+
+impl PayoutFile {
+    /// Returns the message's id, which depends only on the withdrawals, so that a payment system detects a second copy.
+    pub fn compute_id(&self) -> String {
+        let references = Vec::from_iter(self.instructions.iter().map(|instruction| instruction.reference));
+        let hash = hash_value("septet/payout-file/v1", &(self.ledger_id, self.bank, references));
+        format!("SEPTET-{:.28}", hash.to_string())
+    }
+
+    /// Writes the message.
+    pub fn write_pain001(&self, output: impl Write) -> io::Result<()> {
+        let id = self.compute_id();
+        let write_totals = |message: &mut MessageWriter<'_, _>| {
+            message.write_text("NbOfTxs", &self.instructions.len().to_string())?;
+            message.write_sum("CtrlSum", self.instructions.iter().map(|payout| u128::from(payout.amount)).sum())
+        };
+        let write_payments = |message: &mut MessageWriter<'_, _>| {
+            message.write_text("PmtInfId", &id)?;
+            message.write_text("PmtMtd", "TRF")?;
+            write_totals(message)?;
+            message.write_text("ReqdExctnDt/Dt", &Day::from_time_ms(self.time_ms).to_string())?;
+            message.write_text("Dbtr/Nm", &self.bank_name)?;
+            write_account(message, "DbtrAcct", &self.debtor_account.0)?;
+            match self.debtor_account.0.get_bic_and_account() {
+                Some((bic, _)) => message.write_text("DbtrAgt/FinInstnId/BICFI", bic)?,
+                None => message.write_text("DbtrAgt/FinInstnId/Othr/Id", NOT_PROVIDED)?,
+            }
+            self.instructions.iter().try_for_each(|instruction| write_instruction(message, instruction))
+        };
+        write_message(output, "pain.001.001.09", &self.currency, |message| {
+            message.write_group("CstmrCdtTrfInitn", |message| {
+                message.write_group("GrpHdr", |message| {
+                    message.write_text("MsgId", &id)?;
+                    message.write_time("CreDtTm", self.time_ms)?;
+                    write_totals(message)?;
+                    message.write_text("InitgPty/Nm", &self.bank_name)
+                })?;
+                message.write_group("PmtInf", write_payments)
+            })
+        })
+    }
+}
+
+fn write_account(message: &mut MessageWriter<'_, impl Write>, name: &str, account: &Beneficiary) -> io::Result<()> {
+    message.write_group(name, |message| match account.get_bic_and_account() {
+        Some((_, number)) => message.write_text("Id/Othr/Id", number),
+        None => message.write_text("Id/IBAN", account.get_canonical_form()),
+    })
+}
+
+fn write_instruction(message: &mut MessageWriter<'_, impl Write>, instruction: &PayoutInstruction) -> io::Result<()> {
+    let PayoutInstruction { reference, amount, beneficiary } = instruction;
+    message.start_line()?;
+    message.write_group("CdtTrfTxInf", |message| {
+        message.write_text("PmtId/EndToEndId", &reference.to_string())?;
+        message.write_group("Amt", |message| message.write_amount("InstdAmt", (*amount).into()))?;
+        if let Some((bic, _)) = beneficiary.get_bic_and_account() {
+            message.write_text("CdtrAgt/FinInstnId/BICFI", bic)?;
+        }
+        // A withdrawal names an account, and not its holder.
+        message.write_text("Cdtr/Nm", NOT_PROVIDED)?;
+        write_account(message, "CdtrAcct", beneficiary)?;
+        message.write_text("RmtInf/Ustrd", &format!("Septet withdrawal {reference}"))
+    })
+}
