@@ -1,10 +1,15 @@
-//! Fills a [`Gap`] by executing its blocks, beside the execution of new ones.
+//! Fills a [`Gap`] beside the execution of new blocks: by [`copying`] if the peers have archived any of it, and else by
+//! executing its blocks.
+
+mod copying;
+
+pub use copying::AdoptionStatus;
 
 use crate::{
     ArchiveError, ImportError, Preparer,
     archive::{SegmentFinder, run_with_access},
     error::{Result, StoreError},
-    gap::{BlockProof, Gap},
+    gap::{BlockProof, Gap, StreamEnd},
     manifest::Snapshot,
     store::BlockSource,
     streams::{LOG_INDEX, Streams, count_recent_tile_bytes},
@@ -34,6 +39,8 @@ pub struct Backfill {
     /// The state after the last written block.
     executor: ExecutorSnapshot,
     batch: WriteBatch,
+    /// The last copied block, which may not be saved yet.
+    copied_end: StreamEnd,
     is_complete: bool,
     segment_finder: SegmentFinder,
 }
@@ -42,23 +49,25 @@ impl Backfill {
     pub(crate) fn open(tables: Arc<Tables>) -> Result<Option<Self>> {
         let Some(gap) = Gap::read_file(&tables.directory)? else { return Ok(None) };
         let streams = Streams::open(&tables.directory, tables.base.get_note_count())?;
-        streams.list_files().zip(gap.list_ranges(&streams)).for_each(|(file, range)| file.append_within(range));
         let mut backfill = Self {
             executor: gap.start.executor.clone(),
             batch: WriteBatch::new(gap.start.log_size),
+            copied_end: gap.get_saved_end(),
             is_complete: false,
             segment_finder: SegmentFinder::default(),
             tables,
             streams,
             gap,
         };
-        backfill.publish_progress(None)?;
+        backfill.resume_writing()?;
         Ok((!backfill.is_complete).then_some(backfill))
     }
 
     /// Returns the heights of the blocks that are still missing.
     pub fn get_missing_heights(&self) -> Range<Height> {
-        self.executor.state.checkpoint.height + 1..self.gap.end.checkpoint.height + 1
+        let end_height = self.gap.end.checkpoint.height;
+        let height = if self.is_copying() { self.get_copied_height() } else { self.executor.state.checkpoint.height };
+        height.min(end_height) + 1..end_height + 1
     }
 
     /// Returns the query whose answer, from any bank, [`Self::import_chunk`] needs next, unless no block is missing.
@@ -77,7 +86,7 @@ impl Backfill {
         let missing = self.find_missing_tiles().filter(|(_, range)| range.end - range.start == answer.len() as u64);
         let (stream_index, range) =
             missing.ok_or_else(|| StoreError::InvalidInput(format!("no missing tiles have {} bytes", answer.len())))?;
-        let file = self.tables.list_files().nth(stream_index).expect("the index is that of a stream");
+        let file = self.tables.get_file(stream_index);
         file.overwrite(range.start, answer)?;
         file.set_missing_range(file.get_missing_range().start..range.start);
         Ok(())
@@ -97,9 +106,9 @@ impl Backfill {
     ///
     /// The archive gets only blocks below the saved start of the gap, so later ones do not count.
     pub fn is_ahead_of_archive(&self, retention: Duration, max_size: u64) -> bool {
-        let newest_time_ms = self.tables.certificates.get_newest().map_or(0, |newest| newest.checkpoint.time_ms);
-        let age = Duration::from_millis(newest_time_ms.saturating_sub(self.gap.start.get_checkpoint().time_ms));
-        age > retention && self.gap.start.log_size > self.tables.archive.get_deleted_size(LOG_INDEX) + max_size
+        let StreamEnd { checkpoint, log_size } = self.gap.get_saved_end();
+        self.get_age(checkpoint.time_ms) > retention
+            && log_size > self.tables.archive.get_deleted_size(LOG_INDEX) + max_size
     }
 
     /// Verifies a chunk from another bank, and makes its missing blocks readable.
@@ -115,13 +124,19 @@ impl Backfill {
         Ok(self.write_chunk(chunk.map_err(|cause| ArchiveError::MissingBlock { height, cause })?)?)
     }
 
-    /// Tries again to index the tags whose notes were unreadable, which ends a gap that lacks no block.
-    pub fn retry_indexing(&mut self) -> Result<()> {
-        self.publish_progress(None).inspect_err(|error| self.tables.record_failure(error))
+    /// Indexes the next missing tags, the last of which end a gap that lacks no block. Returns false if their notes are
+    /// unreadable at present.
+    pub fn index_next_tags(&mut self) -> Result<bool> {
+        let missing_before = self.tables.tags.get_missing_values();
+        self.publish_progress(None).inspect_err(|error| self.tables.record_failure(error))?;
+        Ok(self.tables.tags.get_missing_values() != missing_before)
     }
 
     fn write_chunk(&mut self, BlockChunk { certified_checkpoint, mut blocks, path }: BlockChunk) -> Result<()> {
         let proof = blocks.last().map(|last| BlockProof { height: last.height, certified_checkpoint, path });
+        if self.is_copying() {
+            return Err(StoreError::InvalidInput("the blocks after adopted segments cannot be executed".into()));
+        }
         blocks.retain(|block| block.height <= self.gap.end.checkpoint.height);
         self.tables.check_failure()?;
         let result = self.write_blocks(blocks).and_then(|()| self.publish_progress(proof));
@@ -148,8 +163,9 @@ impl Backfill {
     ///
     /// `proof` is that of the last block, if any are new.
     fn publish_progress(&mut self, proof: Option<BlockProof>) -> Result<()> {
-        let checkpoint = self.executor.state.checkpoint;
-        let log_size = self.batch.get_log_size();
+        let executed_end =
+            StreamEnd { checkpoint: self.executor.state.checkpoint, log_size: self.batch.get_log_size() };
+        let StreamEnd { checkpoint, log_size } = if self.is_copying() { self.copied_end } else { executed_end };
         let has_all_blocks = checkpoint.height == self.gap.end.checkpoint.height;
         if has_all_blocks && (checkpoint, log_size) != (self.gap.end.checkpoint, self.gap.end.log_size) {
             return Err(StoreError::ConflictingCheckpoint { height: checkpoint.height });
@@ -160,36 +176,42 @@ impl Backfill {
         if has_all_blocks || proof.is_some() {
             *self.tables.prefix_proof.lock() = proof.clone().filter(|_| !has_all_blocks);
         }
-        self.index_tags(checkpoint.note_count)?;
-        metrics::gauge!("septet_store_missing_blocks").set((self.gap.end.checkpoint.height - checkpoint.height) as f64);
+        if self.is_copying() {
+            self.save_copied_end(has_all_blocks)?;
+        }
+        // Reading the notes of adopted segments takes days, which must not delay the copy.
+        if has_all_blocks || !self.is_copying() {
+            self.index_tags(checkpoint.note_count)?;
+        }
+        let missing_heights = self.get_missing_heights();
+        metrics::gauge!("septet_store_missing_blocks").set((missing_heights.end - missing_heights.start) as f64);
         if has_all_blocks && self.tables.tags.get_missing_values().is_empty() {
             Gap::remove_file(&self.tables.directory)?;
             *self.tables.gap_end_height.lock() = None;
             self.is_complete = true;
-        } else if !has_all_blocks && log_size >= self.gap.start.log_size + SAVE_INTERVAL_BYTES {
+        } else if !has_all_blocks && !self.is_copying() && log_size >= self.gap.start.log_size + SAVE_INTERVAL_BYTES {
             self.gap.start = Snapshot { executor: self.executor.clone(), log_size };
             proof.iter().try_for_each(|proof| proof.write_file(&self.tables.directory))?;
             self.gap.write_file(&self.tables.directory)?;
         }
+        *self.tables.saved_prefix_end.lock() = self.gap.find_prefix_end().filter(|_| !self.is_complete);
         Ok(())
     }
 
-    /// Adds a run to the tag index for each complete group of missing notes below `note_count`.
+    /// Adds a run to the tag index for the next group of missing notes, if it is complete below `note_count`.
     ///
     /// The notes may be archived by now. If the archive is unreachable or they await repair, a later call adds the run.
     fn index_tags(&self, note_count: u64) -> Result<()> {
-        loop {
-            let missing = self.tables.tags.get_missing_values();
-            let positions = missing.start..missing.end.min(missing.start + NOTES_PER_TAG_RUN);
-            if positions.is_empty() || positions.end > note_count {
-                return Ok(());
-            }
-            let entries = match run_with_access(|| self.tables.read_tag_entries([positions])) {
-                Err(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => return Ok(()),
-                entries => entries?,
-            };
-            let change = self.tables.tags.write_missing_values(entries)?;
-            self.tables.commit_changes(None, vec![(&self.tables.tags, change)])?;
+        let missing = self.tables.tags.get_missing_values();
+        let positions = missing.start..missing.end.min(missing.start + NOTES_PER_TAG_RUN);
+        if positions.is_empty() || positions.end > note_count {
+            return Ok(());
         }
+        let entries = match run_with_access(|| self.tables.read_tag_entries([positions])) {
+            Err(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => return Ok(()),
+            entries => entries?,
+        };
+        let change = self.tables.tags.write_missing_values(entries)?;
+        self.tables.commit_changes(None, vec![(&self.tables.tags, change)])
     }
 }

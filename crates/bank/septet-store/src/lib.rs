@@ -37,7 +37,7 @@ mod write_batch;
 pub use archive::{
     ArchiveError, ArchiveOptions, ArchivedSnapshot, Archiver, HistoryRepair, HistoryScan, ObjectStorage,
 };
-pub use backfill::Backfill;
+pub use backfill::{AdoptionStatus, Backfill};
 pub use base::{BaseSource, build_base, link_base};
 pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};
 pub use error::{ImportError, StoreError};

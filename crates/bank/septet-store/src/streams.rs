@@ -112,6 +112,11 @@ impl Streams {
         std::iter::once(&self.log.file).chain(self.list_array_files())
     }
 
+    /// Returns the element of [`Self::list_files`] at `stream_index`, which must be below [`STREAM_COUNT`].
+    pub fn get_file(&self, stream_index: usize) -> &SegmentedFile {
+        self.list_files().nth(stream_index).expect("the index is that of a stream")
+    }
+
     pub fn list_array_files(&self) -> impl Iterator<Item = &SegmentedFile> {
         let Self { blocks, entries, notes, ledger_nodes, history_nodes, tiles, .. } = self;
         let files = [&blocks.file, &entries.file, &notes.file, &ledger_nodes.file, &history_nodes.file];

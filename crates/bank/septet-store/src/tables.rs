@@ -29,7 +29,7 @@ use septet_ledger::{
 };
 use std::{
     ops::{Deref, Range},
-    sync::{Arc, OnceLock},
+    sync::{Arc, OnceLock, atomic::Ordering},
 };
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -89,6 +89,8 @@ pub(crate) struct Tables {
     pub snapshots: Arc<Catalog>,
     /// The last block of the [`Gap`], until it is filled.
     pub gap_end_height: Mutex<Option<Height>>,
+    /// The last durable block before the missing ones. The archiver stops there.
+    pub saved_prefix_end: Mutex<Option<Checkpoint>>,
     /// Proves the last block that the backfill has written, until the gap is filled.
     pub prefix_proof: Mutex<Option<BlockProof>>,
     /// The set of runs changes only under this lock.
@@ -131,7 +133,8 @@ impl Tables {
         let tags = open_index("tags", KeyKind::Repeated, &manifest.tag_runs)?;
         let mut streams = Streams::open(&directory, base.get_note_count())?;
         let gap = Gap::read_file(&directory)?;
-        let missing_count = gap.as_ref().map_or(0, |gap| gap.end.checkpoint.height - gap.start.get_checkpoint().height);
+        let missing_count =
+            gap.as_ref().map_or(0, |gap| gap.end.checkpoint.height - gap.get_saved_end().checkpoint.height);
         metrics::gauge!("septet_store_missing_blocks").set(missing_count as f64);
         if let Some(gap) = &gap {
             gap.apply_to(&mut streams)?;
@@ -143,8 +146,12 @@ impl Tables {
         streams.truncate_arrays(&checkpoint)?;
         let archive = archive.map_or_else(|| Archive::open(&directory, genesis.get_ledger_id()).map(Arc::new), Ok)?;
         streams.list_files().enumerate().for_each(|(index, file)| file.attach_archive(archive.clone(), index));
+        let is_adopting =
+            |gap: &Gap| gap.find_prefix_end().is_some() && archive.get_height() > gap.start.get_checkpoint().height;
+        archive.is_adopting.store(gap.as_ref().is_some_and(is_adopting), Ordering::Relaxed);
         Ok(Self {
             archive,
+            saved_prefix_end: Mutex::new(gap.as_ref().and_then(Gap::find_prefix_end)),
             keys: open_index("keys", KeyKind::Unique, &manifest.key_runs)?,
             certificates: Certificates::open(&directory)?,
             committees: Arc::new(Committees::open(&directory, &genesis)?),

@@ -75,6 +75,20 @@ impl Frontier {
         fold_subtree_roots(&self.subtree_roots)
     }
 
+    /// Returns whether these leaves are the first of the log with `leaf_count` and `root`.
+    ///
+    /// `proof` is the next leaf followed by its inclusion path, or empty if the log has no further leaf.
+    pub fn is_prefix_of(&self, leaf_count: u64, root: Digest, proof: &[Digest]) -> bool {
+        let Some((&next_leaf, path)) = proof.split_first() else {
+            return (self.leaf_count, self.compute_root()) == (leaf_count, root);
+        };
+        compute_path_root(next_leaf, self.leaf_count, leaf_count, path) == Some(root) && {
+            let siblings = list_siblings(self.leaf_count, leaf_count).zip(path);
+            let left_siblings = siblings.filter(|((_, index), _)| index % 2 == 0).map(|(_, sibling)| sibling);
+            left_siblings.eq(self.subtree_roots.iter().rev())
+        }
+    }
+
     /// Prepares to build inclusion paths in this log.
     pub fn to_path_builder(&self) -> PathBuilder {
         let mut suffix_roots = self.subtree_roots.clone();

@@ -89,11 +89,12 @@ impl Archiver {
     pub fn archive_segment(&mut self) -> Result<bool, ArchiveError> {
         let tables = self.reader.get_tables();
         tables.check_failure()?;
+        let _guard = tables.archive.catalog_lock.lock();
         self.discard_archived_bytes(&tables)?;
         let catalog = &tables.archive.catalog;
         let position = catalog.get_position();
         metrics::gauge!("septet_archive_height").set(position.boundary.height.0 as f64);
-        let Some(stable) = find_stable_checkpoint(&tables)? else { return Ok(false) };
+        let Some(stable) = find_stable_checkpoint(&tables) else { return Ok(false) };
         let Some(segment) = plan_segment(&tables, &position, &stable, self.options.segment_size)? else {
             return Ok(false);
         };
@@ -107,7 +108,7 @@ impl Archiver {
         }
         self.store_object(segment.format_name(&catalog.ledger_id), object.into())?;
         self.store_proof(&tables, &segment)?;
-        catalog.append_segment(summary, &hashes).inspect_err(|error| tables.record_failure(error))?;
+        catalog.append_segments(summary.into_extension(hashes)).inspect_err(|error| tables.record_failure(error))?;
         self.discard_archived_bytes(&tables)?;
         Ok(true)
     }

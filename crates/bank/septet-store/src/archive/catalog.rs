@@ -59,6 +59,24 @@ pub(super) struct SegmentSummary {
     pub control_entries: Vec<Sequence>,
 }
 
+/// The records that the catalog has for consecutive segments.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct CatalogExtension {
+    /// The position after the last segment.
+    pub position: Position,
+    pub boundaries: Vec<Boundary>,
+    pub page_hashes: Vec<Digest>,
+    pub upper_nodes: [Vec<Digest>; 2],
+    pub control_entries: Vec<Sequence>,
+}
+
+impl SegmentSummary {
+    pub fn into_extension(self, page_hashes: Vec<Digest>) -> CatalogExtension {
+        let Self { position, upper_nodes, control_entries } = self;
+        CatalogExtension { boundaries: vec![position.boundary], position, page_hashes, upper_nodes, control_entries }
+    }
+}
+
 /// An array that is derived from the archive. It remembers a damaged record until [`Self::take_damaged_index`].
 pub(super) struct CatalogArray<T> {
     pub records: RecordArray<T>,
@@ -74,7 +92,7 @@ impl<T: Record> CatalogArray<T> {
         self.records.read_record(index).inspect_err(|_| self.mark_damaged(index))
     }
 
-    fn read_records(&self, indexes: Range<u64>) -> Result<Vec<T>> {
+    pub fn read_records(&self, indexes: Range<u64>) -> Result<Vec<T>> {
         self.records.read_records(indexes.clone()).or_else(|_| indexes.map(|index| self.read_record(index)).collect())
     }
 
@@ -160,19 +178,19 @@ impl Catalog {
         )
     }
 
-    /// Durably adds the segment that has `summary` and the page `hashes`, and directs its reads to the archive.
-    pub fn append_segment(&self, summary: SegmentSummary, hashes: &[Digest]) -> Result<()> {
-        let SegmentSummary { position, upper_nodes, control_entries } = summary;
+    /// Durably adds the segments of `extension`, and directs their reads to the archive.
+    pub fn append_segments(&self, extension: CatalogExtension) -> Result<()> {
+        let CatalogExtension { position, boundaries, page_hashes, upper_nodes, control_entries } = extension;
         // The file exists before any boundary, so that its loss is not taken for an empty archive.
         if self.boundaries.records.len() == 0 {
             self.directory.replace_file(FILE_NAME, &encode_frame(&*self.get_position()))?;
         }
-        append_durably(&self.boundaries.records, &[position.boundary])?;
+        append_durably(&self.boundaries.records, &boundaries)?;
         append_durably(&self.control_entries.records, &control_entries)?;
         for (array, nodes) in self.upper_nodes.iter().zip(&upper_nodes) {
             append_durably(&array.records, nodes)?;
         }
-        append_durably(&self.page_hashes, hashes)?;
+        append_durably(&self.page_hashes, &page_hashes)?;
         self.directory.replace_file(FILE_NAME, &encode_frame(&position))?;
         let sizes = position.boundary.stream_sizes;
         *self.position.write() = Arc::new(position);
@@ -237,7 +255,7 @@ fn build_segment(index: u64, get_boundary: impl Fn(u64) -> Result<Boundary>) -> 
 }
 
 /// Returns the first of `indexes` for which the monotonic `predicate` holds, or their end.
-pub(super) fn find_first(mut indexes: Range<u64>, predicate: impl Fn(u64) -> Result<bool>) -> Result<u64> {
+pub(crate) fn find_first(mut indexes: Range<u64>, predicate: impl Fn(u64) -> Result<bool>) -> Result<u64> {
     while !indexes.is_empty() {
         let middle = indexes.start.midpoint(indexes.end);
         indexes = if predicate(middle)? { indexes.start..middle } else { middle + 1..indexes.end };

@@ -4,6 +4,7 @@
 //! segment against the ledger's roots and keeps a hash of each page of its object, so the storage is never trusted.
 
 mod access;
+mod adoption;
 mod archiver;
 mod catalog;
 mod catalog_repair;
@@ -17,7 +18,9 @@ mod snapshot;
 mod verification;
 
 pub(crate) use access::{map_reads, run_with_access};
+pub(crate) use adoption::{CatalogPart, find_local_segment_time_ms};
 pub use archiver::{ArchiveError, ArchiveOptions, Archiver};
+pub(crate) use catalog::find_first;
 pub use repair::HistoryRepair;
 pub(crate) use restore::SegmentFinder;
 pub use scan::HistoryScan;
@@ -27,7 +30,7 @@ use crate::{disk::Directory, error::Result, streams::STREAM_COUNT};
 use bytes::Bytes;
 use catalog::Catalog;
 use futures::{executor::block_on, future::BoxFuture};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, ReentrantMutex};
 use reading::{EntryCache, PageCache};
 use septet_crypto::LedgerId;
 use std::{
@@ -35,7 +38,10 @@ use std::{
     io,
     mem::discriminant,
     ops::Range,
-    sync::{Arc, OnceLock, atomic::AtomicBool},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, AtomicU64},
+    },
 };
 
 /// Further reports of one kind are dropped. A later read or the scan repeats them.
@@ -73,6 +79,12 @@ pub(crate) enum Damage {
 /// The archived prefix of every stream. It outlives the tables that an install replaces.
 pub(crate) struct Archive {
     catalog: Catalog,
+    /// Orders the archiver's and the backfill's changes to the catalog and to the probe object.
+    catalog_lock: ReentrantMutex<()>,
+    /// The number of times that this process has adopted segments. Each starts the refill again.
+    adoption_count: AtomicU64,
+    /// Whether the blocks after adopted segments are still missing. The segments' proofs need them, so the refill waits.
+    pub is_adopting: AtomicBool,
     storage: OnceLock<Arc<dyn ObjectStorage>>,
     pages: PageCache,
     entries: EntryCache,
@@ -88,6 +100,9 @@ impl Archive {
     pub fn open(directory: &Directory, ledger_id: LedgerId) -> Result<Self> {
         Ok(Self {
             catalog: Catalog::open(directory, ledger_id)?,
+            catalog_lock: ReentrantMutex::default(),
+            adoption_count: 0.into(),
+            is_adopting: false.into(),
             storage: OnceLock::new(),
             pages: PageCache::default(),
             entries: EntryCache::default(),

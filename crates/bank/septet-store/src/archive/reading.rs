@@ -92,7 +92,7 @@ impl PageCache {
 impl Reader {
     /// Returns whether the last probe of the archive has failed. It does not block.
     pub fn is_archive_unreachable(&self) -> bool {
-        self.get_tables().archive.is_unreachable.load(Ordering::Relaxed)
+        self.get_tables().archive.is_unreachable()
     }
 }
 
@@ -100,6 +100,19 @@ impl Archive {
     /// Returns the height of the last archived block.
     pub fn get_height(&self) -> Height {
         self.catalog.get_position().boundary.height
+    }
+
+    pub fn is_unreachable(&self) -> bool {
+        self.is_unreachable.load(Ordering::Relaxed)
+    }
+
+    pub fn count_segments(&self) -> u64 {
+        self.catalog.get_position().segment_count
+    }
+
+    /// Returns the number of archived bytes of each stream.
+    pub fn list_archived_sizes(&self) -> super::PerStream<u64> {
+        self.catalog.get_position().boundary.stream_sizes
     }
 
     /// Returns the number of archived entries.

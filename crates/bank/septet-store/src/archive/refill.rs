@@ -14,6 +14,8 @@ const SEGMENTS_PER_STEP: usize = 32;
 pub(super) struct RefillPass {
     segment_indexes: Range<u64>,
     has_missing_object: bool,
+    /// The archive's `adoption_count` at the start of the pass.
+    adoption_count: u64,
 }
 
 impl Reader {
@@ -39,8 +41,10 @@ impl Archiver {
     pub fn probe_storage(&self) -> Result<(), ArchiveError> {
         // The storage may have lost its snapshots since the last probe.
         self.snapshot_entry_count.set(0);
+        let archive = &self.reader.get_tables().archive;
+        let _guard = archive.catalog_lock.lock();
         let result = self.check_storage_identity().and_then(|()| self.write_probe(self.reader.is_refilling_archive()));
-        self.reader.get_tables().archive.is_unreachable.store(result.is_err(), Ordering::Relaxed);
+        archive.is_unreachable.store(result.is_err(), Ordering::Relaxed);
         result
     }
 
@@ -126,19 +130,23 @@ impl Archiver {
             }
         }
         // A gap can hide a proof's path indefinitely. The scan adds that proof later.
-        Ok(has_missing_proof && !self.reader.has_gap())
+        Ok(has_missing_proof && tables.saved_prefix_end.lock().is_none())
     }
 
     /// During a refill, reports the next missing segments to [`Self::start_repair`], and writes the missing proofs of
     /// the others. Returns whether the pass continues.
     pub fn run_refill_step(&mut self) -> Result<bool, ArchiveError> {
-        if !self.reader.is_refilling_archive() {
+        let archive = &self.reader.get_tables().archive;
+        let _guard = archive.catalog_lock.lock();
+        if !self.reader.is_refilling_archive() || archive.is_adopting.load(Ordering::Relaxed) {
             return Ok(false);
         }
-        let archive = &self.reader.get_tables().archive;
+        let adoption_count = archive.adoption_count.load(Ordering::Relaxed);
+        self.refill_pass.take_if(|pass| pass.adoption_count != adoption_count);
         let start_pass = || RefillPass {
             segment_indexes: 0..archive.catalog.get_position().segment_count,
             has_missing_object: false,
+            adoption_count,
         };
         if self.refill_pass.is_none() {
             // The objects that it has written may be lost too.

@@ -118,8 +118,7 @@ impl Archiver {
             run_with_access(|| self.check_proof(&tables, &segment))?;
         } else {
             for ((stream_index, range), answer) in repair.parts.iter().zip(answers) {
-                let file = tables.list_files().nth(*stream_index).expect("damage is reported by a stream");
-                file.overwrite(range.start, answer)?;
+                tables.get_file(*stream_index).overwrite(range.start, answer)?;
             }
         }
         Ok(())

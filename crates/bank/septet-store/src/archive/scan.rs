@@ -65,7 +65,7 @@ impl Archiver {
     fn check_local_segment(&self, tables: &Tables, position: &Position) -> Result<Option<Position>, ArchiveError> {
         let archived = tables.archive.catalog.get_position();
         let position = std::cmp::max_by_key(position, &archived, |position| position.boundary.height);
-        let Some(stable) = find_stable_checkpoint(tables)? else { return Ok(None) };
+        let Some(stable) = find_stable_checkpoint(tables) else { return Ok(None) };
         let Some(segment) = plan_segment(tables, position, &stable, self.options.segment_size)? else {
             return Ok(None);
         };

@@ -9,7 +9,6 @@ use crate::{
     block_log::LoggedBlock,
     error::{Result, StoreError},
     frame::decode_frame,
-    gap::Gap,
     note_record::NoteRecord,
     record_array::{Record, RecordArray},
     streams::{BLOCKS_INDEX, ENTRIES_INDEX, FIRST_TILES_INDEX, LOG_INDEX, MerkleLog, NOTES_INDEX},
@@ -30,10 +29,11 @@ pub(super) struct VerifiedSegment {
 }
 
 /// Returns the newest certified checkpoint below which no stream is ever written again, nor read by a restart.
-pub(super) fn find_stable_checkpoint(tables: &Tables) -> Result<Option<Checkpoint>> {
-    let Some(certified) = tables.certificates.get_newest() else { return Ok(None) };
-    let snapshot = Gap::read_file(&tables.directory)?.map_or_else(|| tables.get_snapshot(), |gap| gap.start);
-    Ok(Some(std::cmp::min_by_key(certified.checkpoint, *snapshot.get_checkpoint(), |checkpoint| checkpoint.height)))
+pub(super) fn find_stable_checkpoint(tables: &Tables) -> Option<Checkpoint> {
+    let certified = tables.certificates.get_newest()?;
+    let prefix_end = *tables.saved_prefix_end.lock();
+    let saved = prefix_end.unwrap_or_else(|| *tables.get_snapshot().get_checkpoint());
+    Some(std::cmp::min_by_key(certified.checkpoint, saved, |checkpoint| checkpoint.height))
 }
 
 /// Returns the shortest segment from `position` that has `min_size` bytes, or else the longest one below `stable`.

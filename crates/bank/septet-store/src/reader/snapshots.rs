@@ -4,13 +4,14 @@ use super::view::{Answer, CertifiedView, ReadResult, require_certified};
 use crate::{
     Backfill, Reader, SnapshotBuilder,
     error::{Result, StoreError},
+    gap::read_gap_part,
     index::IndexEntry,
     snapshot::{Description, encode_key_page, read_key_entries},
 };
 use septet_crypto::{Signature, encode};
 use septet_ledger::{
     CertifiedSnapshot, SnapshotId,
-    view::{GetSnapshotPart, GetSnapshotStatus, QueryError, RESULT_SIZE_TARGET, SnapshotStatus},
+    view::{GapQuery, GetSnapshotPart, GetSnapshotStatus, QueryError, RESULT_SIZE_TARGET, SnapshotStatus},
 };
 use std::ops::{Range, RangeInclusive};
 
@@ -84,6 +85,8 @@ impl Answer for GetSnapshotPart {
                 .read_key_entries(first_key..=last_key, values)?
                 .map(|entries| encode(&Vec::from_iter(entries.iter().map(|entry| (entry.key, entry.value))))),
             Self::History { stream_index, range } => view.read_stream(stream_index.into(), range)?,
+            Self::GapPart(query) => Some(view.read_gap_part(&query)?),
+            Self::GapPartHash(query) => Some(encode(&GapQuery::hash_answer(&view.read_gap_part(&query)?))),
             Self::BaseChunk { index } => tables.base.read_chunk(&tables.directory, index)?,
         };
         Ok(part.ok_or_else(|| QueryError::Invalid(format!("no snapshot has the part {self:?}")))?)
@@ -91,6 +94,16 @@ impl Answer for GetSnapshotPart {
 }
 
 impl CertifiedView {
+    fn read_gap_part(&self, query: &GapQuery) -> ReadResult<Vec<u8>> {
+        require_certified(query.end_height <= self.state.checkpoint.height)?;
+        match read_gap_part(&self.tables, query) {
+            Ok(Some(answer)) => Ok(answer),
+            // A damaged catalog is repaired in the background, and must not stop this bank.
+            Ok(None) | Err(StoreError::Corrupt { .. }) => Err(QueryError::NotCertified.into()),
+            Err(error) => Err(error.into()),
+        }
+    }
+
     fn read_stream(&self, stream_index: usize, range: Range<u64>) -> ReadResult<Option<Vec<u8>>> {
         let size = range.end.checked_sub(range.start).filter(|&size| size <= RESULT_SIZE_TARGET as u64);
         let checkpoint = &self.state.checkpoint;

@@ -1,5 +1,6 @@
 //! Archiving, reading archived history, and the scan and repair of all history.
 
+mod adoption;
 mod damage;
 mod loss;
 

@@ -4,10 +4,11 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use septet_ledger::view::GapPartKind;
 use septet_link::{Environment, run_blocking};
-use septet_store::{ArchiveError, ArchiveOptions, Backfill, Reader};
+use septet_store::{AdoptionStatus, ArchiveError, ArchiveOptions, Backfill, Reader};
 
-use super::{RETRY_DELAY, downloads::ChunkDownloads, parts::fetch_equal_parts};
+use super::{RETRY_DELAY, downloads::ChunkDownloads, gap_parts::PartDownloads, parts::fetch_equal_parts};
 use crate::{Services, background::run_in_background};
 
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -20,6 +21,8 @@ const MAX_DUE_SEGMENT_COUNT: u64 = 32;
 const MIN_DUE_SIZE_LIMIT: u64 = 512 << 20;
 /// While neither the peers nor the archive have the next block, the archive is searched this often.
 const ARCHIVE_SEARCH_INTERVAL: Duration = Duration::from_secs(30);
+/// While no three peers offer the next archived segment, they are asked this often.
+const ADOPTION_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 /// While no three peers agree on the recent tiles, they are asked this often.
 const TILE_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -62,21 +65,42 @@ async fn fill_gap<E: Environment>(context: &E, services: &Services<E>, mut backf
     let pool = Arc::new(run_in_background(context, build_pool).await.context("cannot start the backfill's threads")?);
     let mut downloads = ChunkDownloads::new(context, services, HEDGE_DELAY);
     let (mut next_search_time, mut next_tile_time) = (context.current(), context.current());
+    let (mut parts, mut next_adoption_time) = (PartDownloads::new(context, services), context.current());
     while let Some(query) = backfill.get_query() {
         if backfill.get_missing_heights().is_empty() {
-            // Only tags remain to be indexed, and their notes are in an unreachable archive or await repair.
-            context.sleep(POLL_INTERVAL).await;
             let result;
-            (result, backfill) = run_step(context, &pool, backfill, Backfill::retry_indexing).await;
-            result?;
+            (result, backfill) = run_step(context, &pool, backfill, Backfill::index_next_tags).await;
+            if !result? {
+                // The notes are in an unreachable archive, or await repair.
+                context.sleep(POLL_INTERVAL).await;
+            }
             continue;
         }
         if context.current() >= next_tile_time {
             backfill = fetch_recent_tiles(context, services, backfill).await?;
             next_tile_time = context.current() + TILE_RETRY_INTERVAL;
         }
+        if let Some(archive) = &services.config.archive
+            && context.current() >= next_adoption_time
+        {
+            let has_next_step;
+            (has_next_step, backfill) = adopt_segments(context, &mut parts, backfill, archive.options).await?;
+            if !has_next_step {
+                next_adoption_time = context.current() + ADOPTION_RETRY_INTERVAL;
+            }
+            continue;
+        }
         if services.config.archive.as_ref().is_some_and(|archive| must_wait_for_archive(&backfill, archive.options)) {
             context.sleep(RETRY_DELAY).await;
+            continue;
+        }
+        if backfill.is_copying() {
+            downloads.cancel_all();
+            let has_next_step;
+            (has_next_step, backfill) = parts.import_parts(GapPartKind::Blocks, backfill).await?;
+            if !has_next_step {
+                context.sleep(POLL_INTERVAL).await;
+            }
             continue;
         }
         let Some((bank, chunk)) = downloads.take_chunk(query).await?.filter(|(_, chunk)| !chunk.blocks.is_empty())
@@ -103,6 +127,24 @@ async fn fill_gap<E: Environment>(context: &E, services: &Services<E>, mut backf
     }
     tracing::info!("restored all skipped blocks");
     Ok(())
+}
+
+/// Adopts the next segments that three peers have archived, and returns whether more may follow.
+async fn adopt_segments<E: Environment>(
+    context: &E,
+    parts: &mut PartDownloads<'_, E>,
+    backfill: Backfill,
+    options: ArchiveOptions,
+) -> Result<(bool, Backfill)> {
+    let (status, backfill) = run_blocking(context, move || (backfill.get_adoption_status(options), backfill)).await;
+    match status {
+        AdoptionStatus::Permitted => parts.import_parts(GapPartKind::Segments, backfill).await,
+        AdoptionStatus::WaitingForArchive => {
+            context.sleep(RETRY_DELAY).await;
+            Ok((true, backfill))
+        }
+        AdoptionStatus::Forbidden => Ok((false, backfill)),
+    }
 }
 
 /// Imports the tiles that new payments need, up to the first that no three peers agree on.

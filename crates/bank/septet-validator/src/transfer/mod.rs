@@ -7,6 +7,7 @@ mod backfill;
 mod block_times;
 mod chunks;
 mod downloads;
+mod gap_parts;
 mod index_repair;
 mod install;
 mod parts;

@@ -25,7 +25,10 @@ pub async fn fetch_part<Q: TypedQuery>(peers: &Peers, bank: BankId, query: Q) ->
 pub async fn fetch_equal_parts<Q: TypedQuery<Output: PartialEq> + Clone>(peers: &Peers, query: Q) -> Option<Q::Output> {
     let mut responses = FuturesUnordered::from_iter(BankId::ALL.map(|bank| fetch_part(peers, bank, query.clone())));
     let mut answers = Vec::new();
-    while let Some(response) = responses.next().await {
+    // A silent peer does not delay the result once the others have refused.
+    while answers.len() + responses.len() >= MIN_EQUAL_ANSWER_COUNT
+        && let Some(response) = responses.next().await
+    {
         let Some(answer) = response else { continue };
         if answers.iter().filter(|other| **other == answer).count() + 1 == MIN_EQUAL_ANSWER_COUNT {
             return Some(answer);

@@ -71,6 +71,15 @@ impl<E: Clock> Sources<E> {
         Some((bank, answer?))
     }
 
+    /// Prefers all other peers to `bank`, whose answer was of no use.
+    pub fn postpone_bank(&self, bank: BankId) {
+        self.sources
+            .lock()
+            .iter_mut()
+            .filter(|source| source.bank == bank)
+            .for_each(|source| source.latency = MAX_TIMEOUT);
+    }
+
     /// Excludes `bank`, whose answer is false. Fails if so many have been excluded that the fault must be local.
     pub fn exclude_bank(&self, bank: BankId, error: &impl std::fmt::Display) -> anyhow::Result<()> {
         self.faults.report_misbehavior(bank, &format!("its state transfer answer is invalid: {error}"));

@@ -9,7 +9,7 @@ use crate::{
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use septet_crypto::{Digest, Signature, encoding::DecodeError, hash_value};
+use septet_crypto::{Digest, Hasher, Signature, encoding::DecodeError, hash_value};
 use std::{io, ops::Range};
 
 /// Asks for entries with their inclusion paths under one checkpoint.
@@ -198,6 +198,39 @@ pub enum GetSnapshotPart {
     BaseChunk { index: u32 },
     /// At most [`RESULT_SIZE_TARGET`](super::RESULT_SIZE_TARGET) bytes of the block log or an array, for a repair.
     History { stream_index: u8, range: Range<u64> },
+    /// History before a snapshot, for a bank that copies it instead of executing it.
+    GapPart(GapQuery),
+    /// The [hash](GapQuery::hash_answer) of the answer to [`Self::GapPart`].
+    GapPartHash(GapQuery),
+}
+
+/// What the indexes of a [`GapQuery`] count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum GapPartKind {
+    /// Archived segments, from 0. The answer has what a store keeps locally of them.
+    Segments,
+    /// Blocks, by height. The answer has their bytes in the block log and in every array.
+    Blocks,
+}
+
+/// Asks for as many of the first items at `indexes` as fit one answer, up to the end of the caller's gap.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GapQuery {
+    /// What `indexes` count.
+    pub kind: GapPartKind,
+    /// The requested segments or blocks.
+    pub indexes: Range<u64>,
+    /// The height of the certified snapshot that the caller has installed.
+    pub end_height: Height,
+    /// The hash of that snapshot's checkpoint. A bank with another checkpoint gives no answer.
+    pub end_hash: Digest,
+}
+
+impl GapQuery {
+    /// Returns the hash on which three banks must agree before `answer` is used.
+    pub fn hash_answer(answer: &[u8]) -> Digest {
+        Hasher::new("septet/gap-part/v1").update(answer).finalize()
+    }
 }
 
 #[cfg(test)]

@@ -1,4 +1,4 @@
-//! Recovery of an empty bank whose archive has a snapshot.
+//! Recovery of an empty bank from archived snapshots and segments.
 
 use std::{
     collections::BTreeMap,
@@ -6,7 +6,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -16,10 +16,12 @@ use bytes::Bytes;
 use commonware_runtime::Clock as _;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use septet_ledger::Height;
+use septet_crypto::BankId;
+use septet_ledger::{Height, view::QueryResult};
+use septet_messages::validator::Response;
 use septet_simulation::{Clients, Cluster, CrashKind, DiskImages};
-use septet_store::{ArchiveOptions, ObjectStorage};
-use septet_validator::ArchiveSettings;
+use septet_store::{ArchiveOptions, Archiver, ObjectStorage};
+use septet_validator::{ArchiveSettings, Hooks};
 
 use crate::{BANKS, restart_roots::erase_and_seal_logs, run_scenario, settle_payments, snapshots::MIN_TRANSFER_LAG};
 
@@ -109,4 +111,80 @@ fn ignores_an_archived_snapshot_of_lost_blocks_during_and_after_the_restart() {
         cluster.start_banks(&BANKS[..1]);
         cluster.wait_until_ready(&BANKS).await
     });
+}
+
+/// Counts the requests for the first blocks, which a bank that adopts segments does not execute.
+#[derive(Default)]
+struct Peer {
+    is_faulty: bool,
+    first_chunk_count: AtomicUsize,
+}
+
+impl Hooks for Peer {
+    fn edit_response<'a>(&'a self, _caller: BankId, response: &'a mut Response) -> BoxFuture<'a, ()> {
+        match response {
+            // Both faulty banks alter a hash alike, and a part in its middle, where no certified root covers it.
+            Response::Query(Ok(QueryResult::GetSnapshotPart(bytes))) if self.is_faulty && !bytes.is_empty() => {
+                let index = bytes.len() / 2;
+                bytes[index] ^= 1;
+            }
+            Response::Query(Ok(QueryResult::GetBlocks(chunk)))
+                if chunk.blocks.first().is_some_and(|block| block.height == Height(1)) =>
+            {
+                self.first_chunk_count.fetch_add(1, Ordering::Relaxed);
+            }
+            _ => {}
+        }
+        Box::pin(async {})
+    }
+}
+
+/// `SEPTET_ADOPTION_SEEDS` sets the number of seeds. Odd seeds also lose the archive.
+#[test]
+fn adopts_archived_segments_despite_two_faulty_banks_and_a_power_loss() {
+    let seed_count = std::env::var("SEPTET_ADOPTION_SEEDS").map_or(2, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        run_scenario(seed, async |cluster, clients| adopt_segments(cluster, clients, seed).await);
+    }
+}
+
+async fn adopt_segments(cluster: &Arc<Cluster>, clients: &Clients, seed: u64) -> Result<()> {
+    let options = ArchiveOptions { retention: Duration::from_secs(5), segment_size: 16 << 10 };
+    let storages = BANKS.map(|_| Arc::new(MemoryStorage::default()));
+    let peers = BANKS.map(|bank| Arc::new(Peer { is_faulty: BANKS[5..].contains(&bank), ..Peer::default() }));
+    for ((bank, storage), peer) in BANKS.into_iter().zip(&storages).zip(&peers) {
+        cluster.set_archive(bank, ArchiveSettings { storage: storage.clone(), options });
+        cluster.set_hooks(bank, peer.clone());
+    }
+    cluster.crash_banks(&BANKS, CrashKind::Kill);
+    cluster.start_banks(&BANKS);
+    cluster.wait_until_ready(&BANKS).await?;
+    settle_payments(clients, 100).await?;
+    settle_until_certified(cluster, clients, Height(MIN_TRANSFER_LAG)).await?;
+
+    cluster.replace_disks(&BANKS[..1], &DiskImages::default());
+    if seed % 2 == 1 {
+        storages[0].objects.lock().clear();
+    }
+    cluster.start_banks(&BANKS[..1]);
+    let is_refilling = || {
+        let objects = storages[0].objects.lock();
+        objects.iter().any(|(name, text)| name.ends_with("/probe") && text == Archiver::REFILL_TEXT)
+    };
+    cluster.wait_for("an adoption", async || is_refilling().then_some(())).await?;
+    cluster.context.sleep(Duration::from_millis(seed * 37 % 1_000)).await;
+    cluster.crash_banks(&BANKS[..1], CrashKind::PowerLoss);
+    cluster.start_banks(&BANKS[..1]);
+    settle_payments(clients, 20).await?;
+
+    let list_segments = |storage: &MemoryStorage| {
+        Vec::from_iter(storage.objects.lock().clone().into_iter().filter(|(name, _)| name.ends_with(".segment")))
+    };
+    let expected = list_segments(&storages[1]);
+    let is_restored = async || (!is_refilling() && list_segments(&storages[0]).starts_with(&expected)).then_some(());
+    cluster.wait_for("an archive that equals that of an honest bank", is_restored).await?;
+    assert!(expected.len() >= 10, "only {} segments are archived", expected.len());
+    assert!(peers.iter().all(|peer| peer.first_chunk_count.load(Ordering::Relaxed) == 0));
+    assert!(cluster.list_accused_banks().iter().all(|bank| BANKS[5..].contains(bank)));
+    Ok(())
 }

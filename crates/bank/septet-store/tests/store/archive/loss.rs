@@ -195,14 +195,3 @@ fn refills_a_lost_or_outdated_archive_without_reads_and_across_a_restart() {
         assert!(!bank.store.get_reader().is_archive_unconfirmed());
     }
 }
-
-#[test]
-#[should_panic(expected = "no block after the gap is archived")]
-fn known_issue_archives_the_blocks_after_a_gap() {
-    let (peer, certified) = create_peer();
-    let mut bank = catch_up(TestBank::at_genesis(), &peer, &certified).unwrap();
-    for first_index in [200, 300, 400] {
-        bank.commit_block(2_000, bank.create_payments(first_index..first_index + 20));
-    }
-    assert!(create_archiver(&bank, &Arc::default()).archive_segment().unwrap(), "no block after the gap is archived");
-}
