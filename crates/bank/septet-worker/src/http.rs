@@ -95,6 +95,7 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
         create_query_route::<E, view::GetTile>(IMMUTABLE),
         create_query_route::<E, view::GetBucket>(IMMUTABLE),
         create_query_route::<E, view::GetFreezeUpdate>(UNCACHEABLE),
+        create_query_route::<E, view::ListFreezeChanges>(UNCACHEABLE),
         create_query_route::<E, view::GetFreezeExcerpt>(UNCACHEABLE),
     ];
     query_routes

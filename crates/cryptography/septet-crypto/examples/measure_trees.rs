@@ -38,7 +38,7 @@ fn main() {
     measure_task("freeze 100,000 accounts", 10, || freeze_accounts(100_000));
     measure_task("freeze 1 account in a list of 1,000,000", 10, || freeze_accounts(1));
 
-    let slots = accounts.iter().filter_map(|account| Some((*account, tree.get_slot(account)?)));
+    let slots = Vec::from_iter(tree.list_entries());
     measure_task("rebuild that list at a restart", 1, || FreezeTree::restore(0, slots.clone()));
     let index = get_freeze_shard_index(&accounts[0]);
     let excerpt = tree.get_excerpt(index - index % 4, 4);

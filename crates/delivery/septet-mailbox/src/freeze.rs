@@ -1,15 +1,15 @@
-//! An account's gap in the freeze list, obtained from a host without naming the account.
+//! An account's leaf in the freeze list, obtained from a host without naming the account.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
-    AccountId, FREEZE_TREE_CAPACITY, FreezeExcerpt, FreezeRoot, FreezeShard, FreezeSummary, FreezeUpdate, GapWitness,
-    ShardSlots, get_freeze_shard_index,
+    AccountId, FREEZE_TREE_CAPACITY, FreezeExcerpt, FreezeRoot, FreezeShard, FreezeSummary, FreezeUpdate,
+    FreezeWitness, HeldAmounts, MAX_HOLD_SLOT, Restriction, ShardSlots, get_freeze_shard_index,
 };
 
 use crate::MailboxError;
 
-/// The most accounts that a host sends, which fit a response of 1 MiB. No slot of a served shard is higher.
-pub const MAX_SERVED_ACCOUNTS: usize = 28_000;
+/// The most bytes of shards that a host sends, which fit a response of 1 MiB. The banks serve larger ones.
+pub const MAX_SERVED_BYTES: usize = 1_010_000;
 /// The expected number of accounts in a group of shards, which then fits a response of 256 KiB.
 const GROUP_ACCOUNT_COUNT: u64 = 4_096;
 
@@ -47,8 +47,10 @@ impl GetFreezeShards {
 pub struct FreezeView {
     /// The root under which the shard lies.
     pub root: FreezeRoot,
-    /// The account's gap, or `None` if the account is frozen.
-    pub gap: Option<GapWitness>,
+    /// The account's gap or hold leaf, or `None` if the account is frozen.
+    pub witness: Option<FreezeWitness>,
+    /// The account's floor and seized amount, if it has a hold leaf.
+    pub held: Option<HeldAmounts>,
     /// The host's claim of the list's version. A false one only makes the next update download the shard.
     pub version: u64,
     slots: ShardSlots,
@@ -78,7 +80,7 @@ impl FreezeView {
         let index = get_freeze_shard_index(account);
         let slots = index.checked_sub(request.first_shard.into()).and_then(|offset| excerpt.shards.get(offset));
         // The memory of a shard grows with its highest slot.
-        let slots = slots.filter(|slots| slots.iter().all(|(_, slot)| *slot as usize <= MAX_SERVED_ACCOUNTS));
+        let slots = slots.filter(|slots| slots.iter().all(|entry| entry.slot as usize <= MAX_HOLD_SLOT));
         let shard = FreezeShard::restore(index, slots.ok_or(MailboxError::Uncertified("freeze shard"))?)?;
         Self::verify_shard(request.root, account, &excerpt.summary, &shard)
     }
@@ -92,6 +94,14 @@ impl FreezeView {
         if summary.compute_root() != root || summary.shard_roots[get_freeze_shard_index(account)] != shard.root() {
             return Err(MailboxError::Uncertified("freeze shard"));
         }
-        Ok(Self { root, gap: shard.find_gap(account, summary), version: summary.version, slots: shard.list_slots() })
+        let hold = shard.find_hold(account, summary);
+        // Without a hold leaf, the root does not commit to the amounts.
+        let held = match shard.get_restriction(account) {
+            Restriction::Held(held) if hold.is_some() => Some(held),
+            _ => None,
+        };
+        let witness =
+            hold.map(FreezeWitness::Hold).or_else(|| shard.find_gap(account, summary).map(FreezeWitness::Gap));
+        Ok(Self { root, witness, held, version: summary.version, slots: shard.list_slots() })
     }
 }

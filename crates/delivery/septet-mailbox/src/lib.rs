@@ -17,7 +17,7 @@ mod tile;
 pub use authentication::{HostKey, OwnerRequest};
 pub use context::{Context, ContextResponse, GetContext, GetParameters, Witness};
 pub use cursor::{Continuity, Cursor, Inbox, Page};
-pub use freeze::{FreezeView, GetFreezeChanges, GetFreezeShards, MAX_SERVED_ACCOUNTS};
+pub use freeze::{FreezeView, GetFreezeChanges, GetFreezeShards, MAX_SERVED_BYTES};
 pub use mailbox::{Mailbox, MailboxId, OwnerKey};
 pub use message::{Message, MessageId, NOTICE_SIZE, Notice, RECEIPT_SIZE, Receipt, SealedMessage};
 pub use refusal::{Refusal, RefusalCode};

@@ -94,6 +94,8 @@ define_endpoints! {
     FREEZE_CHANGES = "get_freeze_update", "/v1/freeze-list/changes/{since_version}", BINARY_MEDIA_TYPE,
         MAX_RESPONSE_BYTES,
         "`FreezeUpdate`: the freeze list's shard roots and its changes after `since_version`.";
+    FREEZE_LOG = "list_freeze_changes", "/v1/freeze-list/log/{since_version}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
+        "`Option<Vec<FreezeChange>>`: up to 8,192 changes of the freeze list after `since_version`, if the bank has them.";
     FREEZE_SHARDS = "get_freeze_excerpt", "/v1/freeze-list/shards/{first_shard}/{shard_count}",
         BINARY_MEDIA_TYPE, MAX_EXCERPT_BYTES, "`FreezeExcerpt`: the accounts of consecutive shards of the freeze list.";
     DIRECTORY = "get_directory", "/v1/directory", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,

@@ -6,7 +6,7 @@ use septet_ledger::{
     CommitteeEpoch, Sequence,
     view::{
         FindPayment, GetBucket, GetCommitteeChanges, GetDirectory, GetFreezeExcerpt, GetFreezeUpdate, GetStatus,
-        GetTile, GetWalletOperation, TypedQuery,
+        GetTile, GetWalletOperation, ListFreezeChanges, TypedQuery,
     },
 };
 
@@ -64,6 +64,7 @@ impl_wallet_query!(GetWalletOperation, OPERATION, [sequence], Self(Sequence(sequ
 impl_wallet_query!(GetCommitteeChanges, COMMITTEES, [first_epoch], Self { first_epoch: CommitteeEpoch(first_epoch) });
 impl_wallet_query!(GetTile, TILE, [level, index, width], Self(TileId { level, index, width }));
 impl_wallet_query!(GetFreezeUpdate, FREEZE_CHANGES, [since_version], Self { since_version });
+impl_wallet_query!(ListFreezeChanges, FREEZE_LOG, [since_version], Self { since_version });
 impl_wallet_query!(GetFreezeExcerpt, FREEZE_SHARDS, [first_shard, shard_count], Self { first_shard, shard_count });
 impl_wallet_query!(
     GetBucket,

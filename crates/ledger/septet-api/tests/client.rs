@@ -8,7 +8,7 @@ use std::{
 
 use axum::{Router, http::StatusCode, response::Redirect, routing::get};
 use septet_api::{ApiClient, ApiError, ClientError, ClientOptions, ErrorCode, encode_response};
-use septet_crypto::{AccountId, FREEZE_TREE_CAPACITY, FieldElement, FreezeExcerpt, FreezeSummary, TileId};
+use septet_crypto::{AccountId, FREEZE_TREE_CAPACITY, FieldElement, FreezeExcerpt, FreezeSummary, ShardEntry, TileId};
 use septet_http::{HttpLimits, HttpServer, TlsIdentity};
 use septet_ledger::{
     Sequence,
@@ -134,7 +134,9 @@ async fn accepts_a_full_freeze_shard() {
     let (slot_count, shard_roots) = (FREEZE_TREE_CAPACITY as u32, Box::new([FieldElement::ZERO; _]));
     let excerpt = FreezeExcerpt {
         summary: FreezeSummary { version: slot_count.into(), account_count: slot_count.into(), shard_roots },
-        shards: vec![(1..=slot_count).map(|slot| (AccountId(u64::from(slot).into()), slot)).collect()],
+        shards: vec![
+            (1..=slot_count).map(|slot| ShardEntry::for_freeze(AccountId(u64::from(slot).into()), slot)).collect(),
+        ],
     };
     let body = encode_response(&excerpt);
     let address = start_bank(Router::new().route("/v1/freeze-list/shards/0/1", get(async || body)), None);

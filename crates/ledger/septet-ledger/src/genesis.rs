@@ -151,7 +151,8 @@ pub struct GenesisContent {
     pub anchor_lifetime_ms: u64,
     /// How far block time may be ahead of a voting validator's clock.
     pub max_clock_skew_ms: u64,
-    /// Minimum block time between two freezes that change the freeze root.
+    /// Minimum block time between two freezes that change the freeze root. It also sets the [hold
+    /// interval](Self::get_hold_interval_ms).
     pub freeze_interval_ms: u64,
     /// Each bank's initial issuance limit in minor units.
     pub issuance_limits: [Amount; BANK_COUNT],
@@ -192,6 +193,12 @@ impl GenesisContent {
             directory_hash: None,
             ceremonies: Vec::new(),
         }
+    }
+
+    /// Returns the least block time between two blocks with routine holds: ten minutes, or less if the freeze interval is
+    /// below its default.
+    pub fn get_hold_interval_ms(&self) -> u64 {
+        (200 * self.freeze_interval_ms).min(600_000)
     }
 
     fn validate_settings(&self) -> Result<(), GenesisError> {

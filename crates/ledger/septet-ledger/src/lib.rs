@@ -14,6 +14,7 @@ mod disclosure;
 pub mod execution;
 mod genesis;
 mod height;
+mod hold;
 mod key_replacement;
 pub mod merkle_log;
 pub mod merkle_range;
@@ -52,6 +53,9 @@ pub use descriptor::{BankDescriptor, KeyId};
 pub use disclosure::{DisclosureTarget, TargetLabel};
 pub use genesis::{CircuitParameters, Genesis, GenesisContent, GenesisError, PlannedCeremony, Role, TestNetwork};
 pub use height::Height;
+pub use hold::{
+    HoldId, HoldRow, LiftRow, MAX_HOLD_ROWS, OrderEffect, RowOutcome, RowRefusal, SeizureRow, compute_case_hash,
+};
 pub use month::{compute_month, compute_month_start_ms, format_month};
 pub use network::NetworkFile;
 pub use operation::{BankAction, Deposit, Operation, Registration, SignedAction};

@@ -1,8 +1,8 @@
 //! The operations that the ledger orders.
 
 use crate::{
-    AccountBody, ApprovedOrder, ApprovedResolution, AuditAnchor, Committee, OrderKind, PaymentBody, ResolutionAction,
-    RuleVersion, Sequence, SweepBody,
+    AccountBody, ApprovedOrder, ApprovedResolution, AuditAnchor, Committee, OrderEffect, OrderKind, PaymentBody,
+    ResolutionAction, RuleVersion, Sequence, SweepBody,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
@@ -137,6 +137,8 @@ pub enum Operation {
     Account(Box<AccountBody>),
     /// The absorption of many notes into an account's state, also with a verified proof.
     Sweep(Box<SweepBody>),
+    /// What an order with rows has done. Execution appends it, and rejects it in a block.
+    Effect(OrderEffect),
 }
 
 impl Operation {
@@ -160,7 +162,7 @@ impl Operation {
                 OrderKind::Freeze | OrderKind::Unfreeze | OrderKind::Reveal | OrderKind::Identify => RuleVersion::V1,
                 _ => RuleVersion::V4,
             },
-            Self::Account(_) | Self::Sweep(_) => RuleVersion::V4,
+            Self::Account(_) | Self::Sweep(_) | Self::Effect(_) => RuleVersion::V4,
             Self::Bank(signed_action) => match signed_action.action {
                 BankAction::Register(_)
                 | BankAction::Deposit(_)
@@ -191,7 +193,7 @@ impl Operation {
     /// Returns the identity under which the operation applies at most once. It excludes signatures.
     pub fn compute_id(&self, ledger_id: &LedgerId) -> Digest {
         match self {
-            Self::Payment(_) | Self::Account(_) | Self::Sweep(_) => self.compute_hash(),
+            Self::Payment(_) | Self::Account(_) | Self::Sweep(_) | Self::Effect(_) => self.compute_hash(),
             Self::Bank(signed_action) => signed_action.action.compute_id(ledger_id, signed_action.bank),
             Self::Order(order) => order.content.compute_id().0,
             Self::Resolution(resolution) => crate::Approvable::compute_approval_digest(&resolution.content),

@@ -1,6 +1,9 @@
 //! Court orders.
 
-use crate::{Approvable, MAX_BALANCE_ACCOUNTS, MAX_STATEMENT_ACCOUNTS, StatementScope};
+use crate::{
+    Approvable, HoldRow, LiftRow, MAX_BALANCE_ACCOUNTS, MAX_HOLD_ROWS, MAX_STATEMENT_ACCOUNTS, SeizureRow,
+    StatementScope, hold::validate_rows,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, BankId, Digest, LedgerId, MAX_FAULTY_BANKS, OrderId, hash_value};
 use septet_escrow::{CHUNK_SIZE, ResultPublicKey};
@@ -61,6 +64,12 @@ pub enum OrderAction {
     Statement(StatementScope),
     /// Decrypts the balances that `accounts` have at this order's entry, for every bank.
     Balances { accounts: BTreeSet<AccountId> },
+    /// Raises the floors of accounts. An urgent order is sequenced like a freeze, and a routine one once per hold interval.
+    Hold { is_urgent: bool, rows: Vec<HoldRow> },
+    /// Releases holds, wholly or in part.
+    LiftHold { rows: Vec<LiftRow> },
+    /// Moves money that holds have caught to the account `recipient`.
+    Seize { recipient: AccountId, rows: Vec<SeizureRow> },
 }
 
 /// The kind of an [`OrderAction`].
@@ -74,6 +83,9 @@ pub enum OrderKind {
     Identify,
     Statement,
     Balances,
+    Hold,
+    LiftHold,
+    Seize,
 }
 
 impl fmt::Display for OrderKind {
@@ -100,6 +112,15 @@ pub enum OrderError {
     /// A statement's period contains no time.
     #[error("the period starts at {start_ms} ms and ends at {end_ms} ms, expected a later end")]
     EmptyPeriod { start_ms: u64, end_ms: u64 },
+    /// A row would change nothing.
+    #[error("the row with index {row_index} has the amount 0, expected more")]
+    ZeroAmount { row_index: usize },
+    /// Approvers check each row on its own, so two rows must not take the same money.
+    #[error("the row with index {row_index} names the same hold as an earlier row")]
+    RepeatedHold { row_index: usize },
+    /// A seizure's total does not fit one note.
+    #[error("the rows total more than {} minor units", u64::MAX)]
+    TotalOverflow,
 }
 
 /// The whole content of a court order.
@@ -141,6 +162,9 @@ impl Order {
             OrderAction::Identify(_) => OrderKind::Identify,
             OrderAction::Statement(_) => OrderKind::Statement,
             OrderAction::Balances { .. } => OrderKind::Balances,
+            OrderAction::Hold { .. } => OrderKind::Hold,
+            OrderAction::LiftHold { .. } => OrderKind::LiftHold,
+            OrderAction::Seize { .. } => OrderKind::Seize,
         }
     }
 
@@ -160,11 +184,14 @@ impl Order {
         }
     }
 
-    /// Returns the number of accounts, payments or freezes that the order names.
+    /// Returns the number of accounts, payments, freezes or rows that the order names.
     pub fn count_targets(&self) -> usize {
         match &self.action {
             OrderAction::Freeze { accounts } => accounts.len(),
             OrderAction::Unfreeze { .. } => 1,
+            OrderAction::Hold { rows, .. } => rows.len(),
+            OrderAction::LiftHold { rows } => rows.len(),
+            OrderAction::Seize { rows, .. } => rows.len(),
             OrderAction::Statement(StatementScope { accounts, .. }) | OrderAction::Balances { accounts } => {
                 accounts.len()
             }
@@ -186,6 +213,7 @@ impl Order {
             OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
             OrderKind::Statement => MAX_STATEMENT_ACCOUNTS,
             OrderKind::Balances => MAX_BALANCE_ACCOUNTS,
+            OrderKind::Hold | OrderKind::LiftHold | OrderKind::Seize => MAX_HOLD_ROWS,
         };
         if !(1..=limit).contains(&count) {
             return Err(OrderError::TargetCount { count, limit });
@@ -206,7 +234,17 @@ impl Order {
         {
             return Err(OrderError::TooFewRecipients(banks.len()));
         }
-        Ok(())
+        match &self.action {
+            OrderAction::Hold { rows, .. } => validate_rows(rows.iter().map(|row| (None, Some(row.amount)))),
+            OrderAction::LiftHold { rows } => validate_rows(rows.iter().map(|row| (Some(row.hold_id), row.amount))),
+            OrderAction::Seize { rows, .. } => {
+                rows.iter()
+                    .try_fold(0_u64, |total, row| total.checked_add(row.amount.0))
+                    .ok_or(OrderError::TotalOverflow)?;
+                validate_rows(rows.iter().map(|row| (Some(row.hold_id), Some(row.amount))))
+            }
+            _ => Ok(()),
+        }
     }
 }
 

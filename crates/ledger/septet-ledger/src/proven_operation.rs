@@ -72,7 +72,7 @@ impl Operation {
             Self::Payment(body) => Some(ProvenBody::Payment(body)),
             Self::Account(body) => Some(ProvenBody::Account(body)),
             Self::Sweep(body) => Some(ProvenBody::Sweep(body)),
-            Self::Bank(_) | Self::Order(_) | Self::Resolution(_) => None,
+            Self::Bank(_) | Self::Order(_) | Self::Resolution(_) | Self::Effect(_) => None,
         }
     }
 

@@ -110,6 +110,10 @@ pub enum Rejection {
     WrongMonth,
     #[error("the burn exceeds the amount that courts have seized from the account")]
     ExcessBurn,
+    #[error("too many routine holds wait for the end of the hold interval; submit the order again then")]
+    HoldQueueFull,
+    #[error("the order names a hold whose own order is still queued; submit it again when that is committed")]
+    QueuedHold,
 }
 
 impl Rejection {

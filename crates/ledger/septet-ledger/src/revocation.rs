@@ -17,7 +17,12 @@ impl Operation {
         match self {
             Self::Order(order) => Some(compute_revocation_id(ledger_id, order.content.proposer, OrderId(own_id))),
             Self::Bank(SignedAction { action: BankAction::RevokeOrder(order_id), .. }) => Some(order_id.0),
-            Self::Payment(_) | Self::Bank(_) | Self::Resolution(_) | Self::Account(_) | Self::Sweep(_) => None,
+            Self::Payment(_)
+            | Self::Bank(_)
+            | Self::Resolution(_)
+            | Self::Account(_)
+            | Self::Sweep(_)
+            | Self::Effect(_) => None,
         }
     }
 }

@@ -44,6 +44,7 @@ impl Order {
             OrderAction::Statement(StatementScope { accounts, .. }) | OrderAction::Balances { accounts } => {
                 Some(accounts.clone())
             }
+            OrderAction::Hold { rows, .. } => Some(rows.iter().map(|row| row.account).collect()),
             _ => None,
         }
     }

@@ -86,7 +86,7 @@ async fn check_delivery(devnet: &TestDevnet, client: &MailboxClient) {
     let witness = client.find_witness(&context, &committed.certificate, commitment, None, &[]).await.unwrap();
     assert_eq!(witness.path.compute_root(Domain::NoteNode, commitment.0), Some(context.get_checkpoint().anchor.root.0));
     assert!(client.fetch_parameters(&context).await.unwrap().public.escrow_key.is_some());
-    let gap = client.fetch_freeze_view(&context, &AccountId(1.into()), None).await.unwrap().gap.unwrap();
+    let gap = client.fetch_freeze_view(&context, &AccountId(1.into()), None).await.unwrap().witness.unwrap();
     assert_eq!(gap.compute_root(), payment.get_body().get_context().freeze_root);
 }
 

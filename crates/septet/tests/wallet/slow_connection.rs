@@ -10,7 +10,7 @@ use septet_account::RequestTag;
 use septet_api::encode_response;
 use septet_api::reads::{DirectoryBuilder, ReadRequest, ReadResponse, RowTable, Table, TableAnswer};
 use septet_api::transport::{ByteStream, CircuitId, Dialer};
-use septet_crypto::{AccountId, BANK_COUNT, FieldElement, FreezeExcerpt, FreezeSummary, encode};
+use septet_crypto::{AccountId, BANK_COUNT, FieldElement, FreezeExcerpt, FreezeSummary, ShardEntry, encode};
 use septet_devnet::PortReservation;
 use septet_ledger::{NetworkFile, view::GetFreezeExcerpt};
 use septet_wallet_network::{Banks, ConnectionSettings, reads::LookupKey};
@@ -154,7 +154,7 @@ fn start_banks(row: Vec<u8>, chunk_size: usize, bytes_per_second: usize, link_co
 
 fn create_excerpt() -> FreezeExcerpt {
     let summary = FreezeSummary { version: 1, account_count: 30_000, shard_roots: Box::new([FieldElement::ZERO; _]) };
-    let slots = (1..=30_000).map(|slot| (AccountId(u64::from(slot).into()), slot));
+    let slots = (1..=30_000).map(|slot| ShardEntry::for_freeze(AccountId(u64::from(slot).into()), slot));
     FreezeExcerpt { summary, shards: vec![slots.collect()] }
 }
 

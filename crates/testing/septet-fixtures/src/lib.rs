@@ -2,6 +2,7 @@
 
 mod accounts;
 mod consortium;
+mod holds;
 pub mod memory_bank;
 mod operations;
 mod replacement;
@@ -9,6 +10,7 @@ mod test_ledger;
 
 pub use accounts::*;
 pub use consortium::*;
+pub use holds::*;
 pub use operations::*;
 pub use replacement::*;
 pub use test_ledger::*;

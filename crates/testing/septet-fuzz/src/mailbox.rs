@@ -96,6 +96,7 @@ fn check_freeze_data(input: &[u8]) -> bool {
 
 /// The shard's one account has any slot.
 fn generate_freeze_data(rng: &mut ChaCha8Rng) -> Vec<u8> {
-    let shards = vec![vec![(septet_crypto::AccountId(2.into()), rng.random::<u32>() >> rng.random_range(0..32))]];
+    let (account, slot) = (septet_crypto::AccountId(2.into()), rng.random::<u32>() >> rng.random_range(1..32));
+    let shards = vec![vec![septet_crypto::ShardEntry { account, slot, held: generate_value(rng) }]];
     encode(&(generate_value::<FreezeUpdate>(rng), FreezeExcerpt { summary: generate_value(rng), shards }))
 }

@@ -1,4 +1,4 @@
-//! The account's gap in the freeze list, obtained without naming the account.
+//! The account's leaf in the freeze list, obtained without naming the account.
 
 use crate::reads::StatusQuery;
 use crate::records::Key;
@@ -16,7 +16,7 @@ const SHARD_ALLOWANCE: Duration = Duration::from_secs(5);
 impl Network {
     /// Returns whether the account was frozen when the wallet last read the freeze list.
     pub fn is_frozen(&self) -> bool {
-        self.state.freeze_view.lock().as_ref().is_some_and(|view| view.gap.is_none())
+        self.state.freeze_view.lock().as_ref().is_some_and(|view| view.witness.is_none())
     }
 
     /// Returns the view under the root of `context`, or under a later one if the banks supply it.

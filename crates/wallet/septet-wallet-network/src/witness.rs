@@ -4,7 +4,7 @@ use crate::reads::SUBTREE_TIMEOUT;
 use crate::records::Key;
 use crate::{Network, NetworkError, Result};
 use septet_account::Witness;
-use septet_crypto::{FreezeWitness, NotePath, PartialNoteTree, TILE_HEIGHT, list_path_nodes};
+use septet_crypto::{NotePath, PartialNoteTree, TILE_HEIGHT, list_path_nodes};
 use septet_mailbox::Context;
 use septet_mailbox_client::MailboxClient;
 use std::collections::BTreeSet;
@@ -86,17 +86,19 @@ impl Network {
     pub(crate) async fn fetch_witness(&self, positions: &[u64], is_sweep: bool) -> Result<Witness> {
         let note_count = positions.iter().max().map_or(0, |position| position + 1);
         let context = self.wait_for_context(NoteCount::Secret(note_count), MAX_PROOF_CONTEXT_AGE).await?;
-        let fetch_gap =
-            async { Ok(if is_sweep { None } else { self.update_freeze_view(&context).await?.gap.clone() }) };
-        let (parameters, paths, gap) =
-            tokio::try_join!(self.shared.fetch_parameters(&context), self.fetch_paths(&context, positions), fetch_gap)?;
+        let fetch_leaf =
+            async { Ok(if is_sweep { None } else { self.update_freeze_view(&context).await?.witness.clone() }) };
+        let (parameters, paths, freeze_witness) = tokio::try_join!(
+            self.shared.fetch_parameters(&context),
+            self.fetch_paths(&context, positions),
+            fetch_leaf
+        )?;
         let (anchor, circuit_version) =
             (context.get_checkpoint().anchor, parameters.select_circuit(is_sweep)?.circuit_version);
         let month_key = parameters.value.find_month_key(anchor.time_ms);
         let (month, &month_key) =
             month_key.ok_or_else(|| NetworkError::from_unavailable("the ledger has no monthly key yet"))?;
         let anchor_expiry_ms = anchor.time_ms + self.shared.get_committees().get_genesis().anchor_lifetime_ms;
-        let freeze_witness = gap.map(FreezeWitness::Gap);
         let result_keys = self.shared.get_committees().get_newest().list_result_keys();
         Ok(Witness { circuit_version, anchor, anchor_expiry_ms, month, month_key, paths, freeze_witness, result_keys })
     }

@@ -114,7 +114,13 @@ impl OrderRequest {
 pub fn has_result(kind: OrderKind) -> bool {
     match kind {
         OrderKind::Reveal | OrderKind::Identify => true,
-        OrderKind::Freeze | OrderKind::Unfreeze | OrderKind::Statement | OrderKind::Balances => false,
+        OrderKind::Freeze
+        | OrderKind::Unfreeze
+        | OrderKind::Statement
+        | OrderKind::Balances
+        | OrderKind::Hold
+        | OrderKind::LiftHold
+        | OrderKind::Seize => false,
     }
 }
 

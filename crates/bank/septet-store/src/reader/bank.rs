@@ -41,7 +41,7 @@ impl Answer for FindOperations {
                 Some(sequence) => {
                     Ok(OperationStatus::Committed(view.read_committed_operation(sequence)?.certificate.into()))
                 }
-                None if view.state.freezes.is_queued(&OrderId(id)) => Ok(OperationStatus::Queued),
+                None if view.state.is_order_queued(&OrderId(id)) => Ok(OperationStatus::Queued),
                 None => Ok(OperationStatus::Absent),
             }
         })

@@ -5,6 +5,7 @@ mod bank;
 mod books;
 mod fetched;
 mod history;
+mod holds;
 mod index_repair;
 mod snapshots;
 mod tracing;

@@ -8,12 +8,12 @@ use crate::tiles::count_tile_nodes;
 use itertools::Itertools as _;
 use septet_crypto::{FieldElement, FreezeExcerpt, FreezeUpdate, TILE_LEVEL_COUNT, TILE_WIDTH, TileId};
 use septet_ledger::{
-    BankAction, Operation, Sequence, SignedAction,
+    BankAction, Operation, OrderEffect, Sequence, SignedAction,
     execution::{IndexKey, KeyOrigin, list_outputs},
     view::{
         Bucket, BucketEntry, BucketKey, BucketKeys, CommittedOperation, FindPayment, GetBucket, GetBucketKeys,
         GetDirectory, GetFirstNotePosition, GetFreezeExcerpt, GetFreezeUpdate, GetNotePosition, GetPaymentKeys,
-        GetStatus, GetTile, GetWalletOperation, LedgerStatus, MAX_BUCKET_ENTRIES, MAX_BUCKET_KEYS,
+        GetStatus, GetTile, GetWalletOperation, LedgerStatus, ListFreezeChanges, MAX_BUCKET_ENTRIES, MAX_BUCKET_KEYS,
         MAX_PAYMENT_KEY_POSITIONS, NullifierStatus, PaymentKey,
     },
 };
@@ -208,6 +208,12 @@ impl Answer for GetFreezeUpdate {
     }
 }
 
+impl Answer for ListFreezeChanges {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
+        Ok(view.state.freezes.get_tree().list_changes(self.since_version))
+    }
+}
+
 impl Answer for GetFreezeExcerpt {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<FreezeExcerpt> {
         Ok(view.state.freezes.get_tree().get_excerpt(self.first_shard.into(), self.shard_count.into()))
@@ -238,6 +244,7 @@ impl Answer for GetWalletOperation {
             || matches!(
                 committed.operation,
                 Operation::Bank(SignedAction { action: BankAction::Register(_) | BankAction::Deposit(_), .. })
+                    | Operation::Effect(OrderEffect::Credit { .. })
             );
         Ok(is_wallet_operation.then_some(committed))
     }

@@ -1,16 +1,23 @@
-//! The tree of gaps between frozen accounts. A payer proves that its account id lies in a gap.
+//! The tree of gaps between frozen or held accounts. A payer proves that its account id lies in a gap, or that it keeps
+//! the floor of its hold leaf.
 //!
 //! The top 8 bits of an account id select one of 232 shards, each a subtree. Within a shard, slot 0 holds the gap
-//! that starts the shard, and each frozen account owns the slot of the gap that follows it. Slots never move, so one
+//! that starts the shard, and each listed account owns the slot of the gap that follows it. Slots never move, so one
 //! change rewrites two leaves. A wallet needs the shard roots and its own shard only, and no gap is longer than a shard,
 //! which makes the circuit's comparison two range checks.
+//!
+//! A held account in slot `s` also owns leaves `2s` and `2s + 1` of the shard's upper half: its hold leaf and its seized
+//! amount.
 
+mod chunks;
+mod entry;
 mod shard;
 #[cfg(test)]
 mod tests;
 mod tree;
 mod view;
 
+pub use entry::{HeldAmounts, Restriction, ShardEntry};
 pub use shard::FreezeShard;
 pub use tree::FreezeTree;
 pub use view::{FreezeExcerpt, FreezeSummary, FreezeUpdate, ShardSlots};
@@ -29,8 +36,10 @@ pub const FREEZE_TREE_DEPTH: usize = SHARD_DEPTH + 4;
 pub const FREEZE_SHARD_BITS: usize = 247;
 /// Number of shards that cover the field.
 pub const FREEZE_SHARD_COUNT: usize = 232;
-/// Largest number of frozen accounts. They fit even if they all share one shard.
+/// Largest number of frozen or held accounts in one shard.
 pub const FREEZE_TREE_CAPACITY: usize = (1 << (2 * SHARD_DEPTH)) - 1;
+/// The highest slot that has a hold leaf.
+pub const MAX_HOLD_SLOT: usize = (1 << (2 * SHARD_DEPTH - 2)) - 1;
 /// Number of accounts at which a [`FreezeExcerpt`] is cut.
 pub const MAX_EXCERPT_ACCOUNTS: usize = 32_768;
 
@@ -43,24 +52,40 @@ pub fn get_freeze_shard_index(account: &AccountId) -> usize {
     usize::from(u16::from_le_bytes([low, high]) >> (FREEZE_SHARD_BITS % 16))
 }
 
-/// One change to the set of frozen accounts.
+/// The new restriction of one account. An account that had none gets the lowest free slot of its shard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum FreezeChange {
-    /// Adds the account, in the lowest free slot of its shard.
+    /// Leaves the account without a gap or a hold leaf.
     Freeze(AccountId),
     /// Removes the account and frees its slot.
     Unfreeze(AccountId),
+    /// Gives the account a hold leaf in place of a gap.
+    Hold(AccountId, HeldAmounts),
 }
 
 impl FreezeChange {
+    /// Returns the change that gives `account` this `restriction`.
+    pub fn new(account: AccountId, restriction: Restriction) -> Self {
+        match restriction {
+            Restriction::None => Self::Unfreeze(account),
+            Restriction::Held(held) => Self::Hold(account, held),
+            Restriction::Frozen => Self::Freeze(account),
+        }
+    }
+
+    /// Returns the account that the change affects.
+    pub fn get_account(&self) -> AccountId {
+        let (Self::Freeze(account) | Self::Unfreeze(account) | Self::Hold(account, _)) = self;
+        *account
+    }
+
     /// Returns the index of the shard that the change affects.
     pub fn get_shard_index(&self) -> usize {
-        let (Self::Freeze(account) | Self::Unfreeze(account)) = self;
-        get_freeze_shard_index(account)
+        get_freeze_shard_index(&self.get_account())
     }
 }
 
-/// The evidence that an account is not frozen.
+/// The evidence that an account is neither frozen nor held.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GapWitness {
     /// The first and last account id of the gap, inclusive.

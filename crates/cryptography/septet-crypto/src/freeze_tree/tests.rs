@@ -36,11 +36,73 @@ fn finds_a_gap_for_exactly_the_unfrozen_accounts() {
             assert!(range.contains(&account.0));
             assert!(!frozen.iter().any(|account| range.contains(&account.0)));
         }
-        let slots = frozen.iter().map(|&account| (*account, tree.get_slot(account).unwrap()));
-        assert_eq!(FreezeTree::restore(tree.version(), slots).unwrap().root(), tree.root());
+        assert_eq!(FreezeTree::restore(tree.version(), tree.list_entries()).unwrap().root(), tree.root());
     }
     tree.apply(&accounts.into_iter().map(Unfreeze).collect::<Vec<_>>());
     assert_eq!(tree.root(), empty_root);
+}
+
+#[test]
+fn gives_each_account_only_the_leaf_of_its_restriction() {
+    let (accounts, mut tree) = (create_accounts(), FreezeTree::default());
+    let empty_root = tree.root();
+    for _ in 0..12 {
+        let earlier_tree = tree.clone();
+        let earlier_holds = Vec::from_iter(accounts.iter().map(|account| tree.find_hold(account)));
+        let draw_restriction = |_| match rand::rng().random_range(0..5) {
+            0 => Restriction::None,
+            1 => Restriction::Frozen,
+            seized => Restriction::Held(HeldAmounts { floor: Amount(9), seized: Amount(seized - 2) }),
+        };
+        let restrictions = Vec::from_iter(accounts.iter().copied().zip(accounts.iter().map(draw_restriction)));
+        tree.apply(&Vec::from_iter(restrictions.iter().map(|&(account, new)| FreezeChange::new(account, new))));
+        for (account, restriction) in restrictions {
+            assert_eq!(tree.get_restriction(&account), restriction);
+            let gap_root = tree.find_gap(&account).and_then(|gap| gap.compute_root());
+            assert_eq!(gap_root, (restriction == Restriction::None).then_some(tree.root()));
+            let hold_root = tree.find_hold(&account).and_then(|hold| hold.compute_root());
+            assert_eq!(hold_root, matches!(restriction, Restriction::Held(_)).then_some(tree.root()));
+        }
+        let mut entries: ShardSlots = crate::decode(&crate::encode(&Vec::from_iter(tree.list_entries()))).unwrap();
+        assert_eq!(FreezeTree::restore(0, entries.clone()).unwrap().root(), tree.root());
+        if let Some(held) = entries.iter_mut().find_map(|entry| entry.held.as_mut()) {
+            held.seized.0 += 1;
+            assert_ne!(FreezeTree::restore(0, entries).unwrap().root(), tree.root());
+        }
+        assert_eq!(Vec::from_iter(accounts.iter().map(|account| earlier_tree.find_hold(account))), earlier_holds);
+    }
+    tree.apply(&accounts.into_iter().map(Unfreeze).collect::<Vec<_>>());
+    assert_eq!(tree.root(), empty_root);
+}
+
+#[test]
+fn treats_a_held_account_as_frozen_if_its_leaf_has_no_position() {
+    let held = Some(HeldAmounts { floor: Amount(1), seized: Amount::ZERO });
+    let [first, second, free] = [2, 4, 5].map(|id| AccountId(id.into()));
+    for (slots, has_leaf) in
+        [([MAX_HOLD_SLOT, (1 << 19) - 1], true), ([MAX_HOLD_SLOT + 1, 1], false), ([1, 1 << 19], false)]
+    {
+        let entries = [
+            ShardEntry { account: first, slot: slots[0] as u32, held },
+            ShardEntry::for_freeze(second, slots[1] as u32),
+        ];
+        let tree = FreezeTree::restore(0, entries).unwrap();
+        assert_eq!(tree.find_hold(&first).and_then(|hold| hold.compute_root()), has_leaf.then_some(tree.root()));
+        assert_eq!(tree.find_gap(&free).unwrap().compute_root(), Some(tree.root()));
+    }
+}
+
+#[test]
+fn lists_a_long_run_of_changes_in_pages() {
+    let changes = Vec::from_iter((0..20_000).map(|id| Unfreeze(AccountId(id.into()))));
+    let mut tree = FreezeTree::default();
+    changes.chunks(7_001).for_each(|changes| tree.apply(changes));
+    assert_eq!(tree.get_update(5).changes, None);
+    let mut listed = Vec::new();
+    while let Some(page) = tree.list_changes(5 + listed.len() as u64).filter(|page| !page.is_empty()) {
+        listed.extend(page);
+    }
+    assert_eq!(listed, changes[5..]);
 }
 
 #[test]
@@ -63,14 +125,15 @@ fn follows_a_shard_from_an_excerpt_and_updates() {
 #[test]
 fn rejects_invalid_slots() {
     let [first, second] = [1, 2].map(|id| AccountId(id.into()));
-    assert!(FreezeShard::restore(0, &[(first, 1), (second, 3)]).is_ok());
-    assert!(FreezeShard::restore(1, &[(first, 1)]).is_err());
+    let to_entry = |(account, slot)| ShardEntry::for_freeze(account, slot);
+    assert!(FreezeShard::restore(0, &[(first, 1), (second, 3)].map(to_entry)).is_ok());
+    assert!(FreezeShard::restore(1, &[(first, 1)].map(to_entry)).is_err());
     for slots in [
         [(first, 1), (second, 1)],
         [(first, 1), (first, 2)],
         [(first, 0), (second, 1)],
         [(first, 1), (second, u32::MAX)],
     ] {
-        assert!(FreezeShard::restore(0, &slots).is_err());
+        assert!(FreezeShard::restore(0, &slots.map(to_entry)).is_err());
     }
 }

@@ -1,20 +1,20 @@
 //! What banks publish of the freeze tree. A wallet checks all of it against a certified root.
 
-use super::{EMPTY_ROOTS, FREEZE_SHARD_COUNT, FreezeChange, SHARD_DEPTH};
+use super::{EMPTY_ROOTS, FREEZE_SHARD_COUNT, FreezeChange, SHARD_DEPTH, ShardEntry};
 use crate::merkle::get_children;
 use crate::poseidon::{Domain, hash_many};
-use crate::{AccountId, FieldElement, FreezeRoot, TREE_ARITY};
+use crate::{FieldElement, FreezeRoot, TREE_ARITY};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// The frozen accounts of one shard, each with its slot.
-pub type ShardSlots = Vec<(AccountId, u32)>;
+/// The frozen and held accounts of one shard.
+pub type ShardSlots = Vec<ShardEntry>;
 
 /// The part of the tree that every wallet needs.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct FreezeSummary {
     /// The number of changes ever applied.
     pub version: u64,
-    /// The number of frozen accounts.
+    /// The number of frozen or held accounts.
     pub account_count: u64,
     /// The root of each shard.
     pub shard_roots: Box<[FieldElement; FREEZE_SHARD_COUNT]>,

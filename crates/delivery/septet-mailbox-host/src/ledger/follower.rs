@@ -21,7 +21,7 @@ use septet_ledger::Checkpoint;
 use septet_mailbox::ContextResponse;
 use tokio::time::{sleep, sleep_until, timeout};
 
-use super::{Ledger, View, freeze::fetch_freeze_tree};
+use super::{Ledger, View, freeze::FreezeFollower};
 
 /// The second bank is asked for a checkpoint's data after this delay, and the third after twice as long.
 const HEDGE_DELAY: Duration = Duration::from_millis(150);
@@ -60,12 +60,13 @@ impl Ledger {
     }
 
     async fn follow_bank(&self, bank: BankId, hedge_delay: Duration) -> Result<Infallible> {
+        let mut freezes = FreezeFollower::default();
         loop {
             let (client, start) = (self.banks.get_client(bank)?, Instant::now());
             self.update_committee(&client).await?;
             while start.elapsed() < DIRECTORY_INTERVAL {
                 let round_end = tokio::time::Instant::now() + MIN_ROUND_TIME;
-                timeout(MAX_ROUND_TIME, self.update_view(&client, hedge_delay)).await??;
+                timeout(MAX_ROUND_TIME, self.update_view(&client, hedge_delay, &mut freezes)).await??;
                 sleep_until(round_end).await;
             }
         }
@@ -83,7 +84,7 @@ impl Ledger {
     }
 
     /// Waits for the bank's next anchor, freeze root or parameters, and adopts its checkpoint unless another bank's has arrived by `hedge_delay`.
-    async fn update_view(&self, client: &ApiClient, hedge_delay: Duration) -> Result<()> {
+    async fn update_view(&self, client: &ApiClient, hedge_delay: Duration, freezes: &mut FreezeFollower) -> Result<()> {
         let known = self.get_view();
         let context = Some(ContextRead {
             min_note_count: known.as_ref().map_or(0, |view| view.edge.note_count + 1),
@@ -124,7 +125,10 @@ impl Ledger {
         parameters.iter().try_for_each(|parameters| parameters.verify(&checkpoint))?;
         let freeze_tree = match old_trees.first() {
             Some(tree) if tree.root() == checkpoint.freeze_root => None,
-            tree => Some(fetch_freeze_tree(client, tree.cloned(), checkpoint.freeze_root).await?),
+            tree => match freezes.fetch_tree(client, tree, checkpoint.freeze_root).await? {
+                None => return Ok(()),
+                tree => tree,
+            },
         };
         let edge = self.tiles.fetch_edge(client, previous.as_ref().map(|view| &view.edge), checkpoint.anchor).await?;
         let new_view = View {

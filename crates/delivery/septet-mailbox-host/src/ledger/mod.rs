@@ -16,8 +16,8 @@ use anyhow::Result;
 use septet_crypto::{FREEZE_SHARD_COUNT, FieldElement, FreezeExcerpt, FreezeRoot, FreezeTree, FreezeUpdate};
 use septet_ledger::{Checkpoint, NetworkFile, view::ProvingParameters};
 use septet_mailbox::{
-    ContextResponse, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters, GetTile, MAX_SERVED_ACCOUNTS,
-    Refusal, RefusalCode,
+    ContextResponse, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters, GetTile, MAX_SERVED_BYTES, Refusal,
+    RefusalCode,
 };
 use tokio::{sync::watch, time::timeout};
 
@@ -29,7 +29,7 @@ use self::{
 /// How long a request waits for an anchor that the host does not have yet.
 const ANCHOR_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// This many changes of the freeze list fit a response of 256 KiB.
-const MAX_SERVED_CHANGES: usize = 7_000;
+const MAX_SERVED_CHANGES: usize = 5_000;
 /// A host without a new checkpoint for this long is not ready.
 const MAX_VIEW_AGE: Duration = Duration::from_secs(15);
 
@@ -128,11 +128,11 @@ impl Ledger {
     pub async fn get_freeze_shards(&self, request: GetFreezeShards) -> Result<FreezeExcerpt, Refusal> {
         let tree = self.find_freeze_tree(request.root).await?;
         let excerpt = tree.get_excerpt(request.first_shard.into(), FREEZE_SHARD_COUNT.min(request.shard_count.into()));
-        let (count, max_count) = (excerpt.shards.iter().map(Vec::len).sum::<usize>(), MAX_SERVED_ACCOUNTS);
-        if count > max_count {
+        let size = borsh::object_length(&excerpt.shards).unwrap_or(usize::MAX);
+        if size > MAX_SERVED_BYTES {
             return Err(Refusal::new(
                 RefusalCode::TooLarge,
-                format!("the shards have {count} accounts, expected at most {max_count}"),
+                format!("the shards have {size} bytes, expected at most {MAX_SERVED_BYTES}"),
             ));
         }
         Ok(excerpt)

@@ -17,7 +17,10 @@ use septet_crypto::{
 use septet_fixtures::{certify_checkpoint, derive_element};
 use septet_ledger::{
     Anchor, CertifiedCheckpoint, Checkpoint, Genesis,
-    view::{GetFreezeExcerpt, GetFreezeUpdate, GetTile, LedgerStatus, ProvingParameters, PublicParameters},
+    view::{
+        GetFreezeExcerpt, GetFreezeUpdate, GetTile, LedgerStatus, ListFreezeChanges, ProvingParameters,
+        PublicParameters,
+    },
 };
 use septet_oblivious::get_time_ms;
 use tokio::{sync::watch, time::timeout};
@@ -118,6 +121,10 @@ impl MockLedger {
             let mut update = self.freeze_tree.get_update(GetFreezeUpdate::from_path(path).ok()?.since_version);
             update.changes.iter_mut().filter(|_| is_liar).for_each(|changes| _ = changes.pop());
             encode_response(&update)
+        } else if path.starts_with(endpoint::FREEZE_LOG.get_prefix()) {
+            let mut changes = self.freeze_tree.list_changes(ListFreezeChanges::from_path(path).ok()?.since_version);
+            changes.iter_mut().filter(|_| is_liar).for_each(|changes| _ = changes.pop());
+            encode_response(&changes)
         } else if path.starts_with(endpoint::FREEZE_SHARDS.get_prefix()) {
             let query = GetFreezeExcerpt::from_path(path).ok()?;
             let mut excerpt = self.freeze_tree.get_excerpt(query.first_shard.into(), query.shard_count.into());

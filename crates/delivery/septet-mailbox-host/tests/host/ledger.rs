@@ -72,7 +72,7 @@ async fn replaces_the_tiles_of_lost_blocks() {
     network.ledger.send_replace(restarted_ledger);
     let context = network.wait_for_context().await;
     check_witness(&network, &context, 1_000, &PartialNoteTree::default()).await;
-    assert!(network.client.fetch_freeze_view(&context, &derive_account(0), None).await.unwrap().gap.is_some());
+    assert!(network.client.fetch_freeze_view(&context, &derive_account(0), None).await.unwrap().witness.is_some());
     assert!(network.directory.path().join("first/tiles/level-0").metadata().unwrap().len() >= 7 * 8_192);
 }
 
@@ -88,7 +88,7 @@ async fn serves_the_freeze_list_and_its_changes() {
         let context = network.wait_for_context().await;
         network.transferred_size.store(0, Ordering::Relaxed);
         let new_view = require_send(network.client.fetch_freeze_view(&context, &account, view.as_ref())).await.unwrap();
-        let root = new_view.gap.as_ref().and_then(|gap| gap.compute_root());
+        let root = new_view.witness.as_ref().and_then(|gap| gap.compute_root());
         assert_eq!(root, has_gap.then_some(context.get_checkpoint().freeze_root));
         let has_downloaded_shards = network.transferred_size.load(Ordering::Relaxed) > 64 << 10;
         assert_eq!(has_downloaded_shards, view.replace(new_view).is_none());
@@ -105,7 +105,7 @@ async fn learns_of_a_freeze_without_a_new_note() {
     network.wait_for_context().await;
     network.ledger.send_modify(|ledger| ledger.append_block(0..0, &list_freezes(0..1)));
     let context = network.wait_for_context().await;
-    assert_eq!(network.client.fetch_freeze_view(&context, &derive_account(0), None).await.unwrap().gap, None);
+    assert_eq!(network.client.fetch_freeze_view(&context, &derive_account(0), None).await.unwrap().witness, None);
 }
 
 /// During a run of lifts, each bank's list has changed again by the time a host asks for it, and so has each host's.
@@ -122,7 +122,7 @@ async fn serves_every_root_of_a_run_of_lifts() {
         network.wait_for_context().await;
     }
     let view = network.client.fetch_freeze_view(&first_context, &derive_account(20), None).await.unwrap();
-    assert_eq!(view.gap.unwrap().compute_root(), Some(first_context.get_checkpoint().freeze_root));
+    assert_eq!(view.witness.unwrap().compute_root(), Some(first_context.get_checkpoint().freeze_root));
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -187,7 +187,7 @@ async fn detects_each_lie_of_a_host_and_uses_the_other() {
             network.ledger.borrow().status.parameters
         );
         client.fetch_witness(&expected, 700, derive_leaf(700), &PartialNoteTree::default()).await.unwrap();
-        assert_eq!(client.fetch_freeze_view(&expected, &derive_account(3), None).await.unwrap().gap, None);
+        assert_eq!(client.fetch_freeze_view(&expected, &derive_account(3), None).await.unwrap().witness, None);
     }
 
     for tile in [

@@ -56,7 +56,7 @@ pub enum Outcome {
     /// Entry `sequence` has already applied this bank action, order or resolution, possibly with other signatures. For
     /// an account operation, that entry has spent its id nullifier.
     Duplicate { sequence: Sequence },
-    /// The order will be sequenced at the end of the current freeze interval.
+    /// The order will be sequenced at the end of the current freeze interval, or hold interval.
     Queued,
     /// The operation is not part of the ledger.
     Rejected(Rejection),
@@ -67,7 +67,7 @@ pub enum Outcome {
 pub enum OperationSource {
     /// At this index of the recorded block's operations.
     Block(usize),
-    /// It is an order that an earlier block queued.
+    /// It is an order that an earlier block queued, or the effect of an order.
     Queue(Box<Operation>),
 }
 

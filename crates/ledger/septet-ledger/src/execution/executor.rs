@@ -7,7 +7,10 @@ use super::{
     note_tree::NoteTree,
     preparation::PreparedOperation,
 };
-use crate::{Anchor, Genesis, LedgerEntry, Operation, Rejection, RuleVersion, Sequence, merkle_log::Frontier};
+use crate::{
+    Anchor, ApprovedOrder, Genesis, LedgerEntry, Operation, OrderEffect, OrderKind, Rejection, RuleVersion, Sequence,
+    merkle_log::Frontier,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
 use septet_crypto::{CompletedNodes, Digest, MAX_NOTE_COUNT, NoteFrontier, OrderId};
@@ -94,9 +97,11 @@ impl Executor {
                 // A change of the committee reads the Merkle log.
                 hash_entries(&mut self.state.ledger, &mut result);
             }
-            let (outcome, has_effect) = self.execute_operation(operation, prepared, origins, &mut result);
+            let mut effects = Vec::new();
+            let (outcome, has_effect) = self.execute_operation(operation, prepared, origins, &mut effects, &mut result);
             if let Outcome::Accepted { .. } = outcome {
                 self.append_entry(prepared, OperationSource::Block(recorded_hashes.len()), &mut result);
+                self.append_effects(effects, &mut result);
             }
             result.outcomes.push(outcome);
             recorded_hashes.extend(has_effect.then_some(prepared.hash));
@@ -134,7 +139,7 @@ impl Executor {
         )
     }
 
-    /// Advances height and time, and sequences the queued orders if their interval has ended.
+    /// Advances height and time, removes expired holds, and sequences the queued orders whose interval has ended.
     fn begin_block(&mut self, block: Block, operation_count: usize) -> BlockResult {
         self.state.extension.rules.advance_to(block.height);
         let committee_epoch = self.state.get_next_epoch();
@@ -153,17 +158,37 @@ impl Executor {
             ledger_nodes: Vec::with_capacity(2 * operation_count),
             history_nodes: Vec::new(),
         };
-        if self.state.freezes.has_due_orders(checkpoint.time_ms) {
+        let time_ms = checkpoint.time_ms;
+        self.state.expire_holds();
+        if self.state.freezes.has_due_orders(time_ms) {
             for (order_id, order) in Arc::make_mut(&mut self.state.freezes).drain_queue() {
-                self.state.apply_order(order_id, &order.content);
-                let operation = Box::new(Operation::Order(order));
-                let prepared =
-                    self.prepare_operation(&operation, self.state.get_rule_version(), Verification::Recorded);
-                self.add_key(prepared.keys[0], &mut result);
-                self.append_entry(&prepared, OperationSource::Queue(operation), &mut result);
+                Arc::make_mut(&mut self.state.freezes).release_slots(&order.content.action);
+                self.sequence_queued_order(order_id, order, &mut result);
             }
         }
+        for (order_id, order) in
+            self.state.extension.holds.take_due_orders(time_ms, self.genesis.get_hold_interval_ms())
+        {
+            self.sequence_queued_order(order_id, order, &mut result);
+        }
         result
+    }
+
+    fn sequence_queued_order(&mut self, order_id: OrderId, order: ApprovedOrder, result: &mut BlockResult) {
+        let effects = self.state.apply_order(order_id, &order.content);
+        self.add_key(IndexKey::from_operation_id(&order_id.0), result);
+        self.append_unlisted_entry(Operation::Order(order), result);
+        self.append_effects(effects, result);
+    }
+
+    fn append_effects(&mut self, effects: Vec<OrderEffect>, result: &mut BlockResult) {
+        effects.into_iter().for_each(|effect| self.append_unlisted_entry(Operation::Effect(effect), result));
+    }
+
+    /// Appends an entry that is not among the block's operations.
+    fn append_unlisted_entry(&mut self, operation: Operation, result: &mut BlockResult) {
+        let prepared = self.prepare_operation(&operation, self.state.get_rule_version(), Verification::Recorded);
+        self.append_entry(&prepared, OperationSource::Queue(operation.into()), result);
     }
 
     /// Returns the outcome, and whether the operation changed the state. `earlier_origins` are those of its lookup keys.
@@ -172,19 +197,21 @@ impl Executor {
         operation: &Operation,
         prepared: &PreparedOperation,
         earlier_origins: &[Option<KeyOrigin>],
+        effects: &mut Vec<OrderEffect>,
         result: &mut BlockResult,
     ) -> (Outcome, bool) {
-        if matches!(operation, Operation::Order(_)) && self.state.freezes.is_queued(&OrderId(prepared.id)) {
+        if matches!(operation, Operation::Order(_)) && self.state.is_order_queued(&OrderId(prepared.id)) {
             return (Outcome::Queued, false);
         }
-        if self.notes.get_note_count() + prepared.outputs.len() as u64 > MAX_NOTE_COUNT {
+        let is_seizure = matches!(operation, Operation::Order(order) if order.content.get_kind() == OrderKind::Seize);
+        if self.notes.get_note_count() + prepared.outputs.len() as u64 + u64::from(is_seizure) > MAX_NOTE_COUNT {
             return (Outcome::Rejected(Rejection::NoteTreeFull), false);
         }
         let earlier_origins = earlier_origins.iter().chain(std::iter::repeat(&None));
         let origins: SmallVec<[_; 2]> = (prepared.keys.iter().zip(earlier_origins))
             .map(|(key, origin)| origin.or_else(|| self.new_keys.get(key).copied().map(KeyOrigin::Entry)))
             .collect();
-        let outcome = self.state.apply_operation(&self.genesis, operation, prepared, &origins);
+        let outcome = self.state.apply_operation(&self.genesis, operation, prepared, &origins, effects);
         if let Ok(Outcome::Accepted { .. }) = outcome {
             let absent_keys = prepared.get_own_keys().iter().zip(origins).filter(|(_, origin)| origin.is_none());
             absent_keys.for_each(|(&key, _)| self.add_key(key, result));

@@ -1,6 +1,6 @@
 //! The part of the ledger's state that the first release lacks.
 
-use super::{CircuitHistory, MonthKeys, freeze_run::FreezeRun, members::Membership};
+use super::{CircuitHistory, HoldState, MonthKeys, freeze_run::FreezeRun, members::Membership};
 use crate::{CourtKeys, RuleSchedule, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::BANK_COUNT;
@@ -24,6 +24,8 @@ pub struct StateExtension {
     pub directory_entry: Option<(u32, Sequence)>,
     /// The monthly tracing keys, from rule version 4.
     pub month_keys: Arc<MonthKeys>,
+    /// The holds and seizures, from rule version 4.
+    pub holds: HoldState,
 }
 
 impl StateExtension {
@@ -38,6 +40,7 @@ impl StateExtension {
             issuance_limit_deadlines_ms: [0; BANK_COUNT],
             directory_entry: None,
             month_keys: Arc::default(),
+            holds: HoldState::default(),
         }
     }
 }
@@ -55,13 +58,14 @@ impl BorshSerialize for StateExtension {
             issuance_limit_deadlines_ms,
             directory_entry,
             month_keys,
+            holds,
         } = self;
         (rules, court_keys, circuits, freeze_run, membership).serialize(writer)?;
         if rules.current >= RuleVersion::V3 {
             issuance_limit_deadlines_ms.serialize(writer)?;
         }
         if rules.current >= RuleVersion::V4 {
-            (directory_entry, month_keys).serialize(writer)?;
+            (directory_entry, month_keys, holds).serialize(writer)?;
         }
         Ok(())
     }
@@ -76,7 +80,7 @@ impl BorshDeserialize for StateExtension {
         } else {
             [0; BANK_COUNT]
         };
-        let (directory_entry, month_keys) = if rules.current >= RuleVersion::V4 {
+        let (directory_entry, month_keys, holds) = if rules.current >= RuleVersion::V4 {
             BorshDeserialize::deserialize_reader(reader)?
         } else {
             Default::default()
@@ -90,6 +94,7 @@ impl BorshDeserialize for StateExtension {
             issuance_limit_deadlines_ms,
             directory_entry,
             month_keys,
+            holds,
         })
     }
 }

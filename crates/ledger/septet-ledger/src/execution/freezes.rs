@@ -1,12 +1,15 @@
 //! Active and queued freezes, and the freeze roots that payments may use.
 //!
-//! Invariant: every account that an active freeze covers is frozen under every accepted root. A freeze that adds an
-//! account keeps it by discarding all accepted roots. An unfreeze keeps it without discarding any.
+//! Invariant: every accepted root restricts each account at least as much as its active freezes and holds do. A freeze
+//! or hold of an account that is not frozen keeps it by discarding all accepted roots. No other change discards any.
 
-use super::state::require;
+use super::{HoldState, state::require};
 use crate::{ApprovedOrder, Order, OrderAction, OrderKind, Rejection, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{AccountId, FREEZE_TREE_CAPACITY, FreezeChange, FreezeRoot, FreezeTree, OrderId};
+use septet_crypto::{
+    AccountId, FREEZE_SHARD_COUNT, FREEZE_TREE_CAPACITY, FreezeChange, FreezeRoot, FreezeTree, HeldAmounts, OrderId,
+    Restriction, get_freeze_shard_index,
+};
 use serde::Serialize;
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -30,8 +33,10 @@ pub struct ActiveFreeze {
 pub struct FreezeState {
     orders: FreezeOrders,
     tree: FreezeTree,
-    /// Accounts whose state the current block has inverted. The tree is hashed once, at the end of the block.
-    inverted_accounts: BTreeSet<AccountId>,
+    /// The restrictions that differ from those in `tree`, which is hashed once, at the end of the block.
+    pending: BTreeMap<AccountId, Restriction>,
+    /// For each shard, its restricted accounts plus the accounts of each queued freeze.
+    slot_counts: [usize; FREEZE_SHARD_COUNT],
 }
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
@@ -44,7 +49,7 @@ struct FreezeOrders {
     /// The queued freezes whose unfreeze is queued too.
     lifted_in_queue: BTreeSet<OrderId>,
     accepted_roots: BTreeSet<FreezeRoot>,
-    /// Time of the last block that discarded the accepted roots.
+    /// Time of the last block in which a freeze or an urgent hold discarded the accepted roots.
     invalidation_time_ms: Option<u64>,
 }
 
@@ -52,10 +57,18 @@ impl FreezeState {
     pub(super) fn new(interval_ms: u64) -> Self {
         let tree = FreezeTree::default();
         let orders = FreezeOrders { interval_ms, accepted_roots: [tree.root()].into(), ..FreezeOrders::default() };
-        Self { orders, tree, inverted_accounts: BTreeSet::new() }
+        Self::from_parts(orders, tree)
     }
 
-    /// Returns the tree of the frozen accounts.
+    fn from_parts(orders: FreezeOrders, tree: FreezeTree) -> Self {
+        let mut slot_counts = [0; FREEZE_SHARD_COUNT];
+        slot_counts.iter_mut().zip(tree.list_shards()).for_each(|(count, shard)| *count = shard.account_count());
+        let reserved_shards = orders.queue.values().flat_map(|(_, order)| list_reserved_shards(&order.content.action));
+        reserved_shards.for_each(|shard| slot_counts[shard] += 1);
+        Self { orders, tree, pending: BTreeMap::new(), slot_counts }
+    }
+
+    /// Returns the tree of the frozen and held accounts.
     pub fn get_tree(&self) -> &FreezeTree {
         &self.tree
     }
@@ -80,7 +93,7 @@ impl FreezeState {
     }
 
     /// Returns whether the order waits for the end of the freeze interval.
-    pub fn is_queued(&self, order_id: &OrderId) -> bool {
+    pub(super) fn is_queued(&self, order_id: &OrderId) -> bool {
         self.orders.queue.contains_key(order_id)
     }
 
@@ -92,7 +105,8 @@ impl FreezeState {
     ///
     /// A freeze that adds an account is queued during the interval after another did. An unfreeze is queued behind
     /// its own freeze and, from version 3, behind any freeze that names one of its accounts. A queued freeze reserves
-    /// capacity for all its accounts, so it cannot fail later.
+    /// capacity for all its accounts, so it cannot fail later. An urgent hold is queued and delays unfreezes like a
+    /// freeze, and the lift of a hold waits like an unfreeze.
     pub(super) fn check_action(
         &self,
         action: &OrderAction,
@@ -104,10 +118,15 @@ impl FreezeState {
             OrderAction::Freeze { accounts } => {
                 let new_count = accounts.iter().filter(|account| !self.is_frozen(account)).count();
                 let must_queue = new_count > 0 && self.is_within_interval(time_ms);
-                let added_count = if must_queue { accounts.len() } else { new_count } + self.inverted_accounts.len();
+                if rule_version >= RuleVersion::V4 {
+                    let added =
+                        accounts.iter().filter(|id| must_queue || self.get_restriction(id) == Restriction::None);
+                    return self.has_slots_for(added).then_some(must_queue).ok_or(Rejection::FreezeListFull);
+                }
+                let added_count = if must_queue { accounts.len() } else { new_count } + self.pending.len();
                 let account_count = self.tree.account_count() + orders.queued_account_count + added_count as u64;
                 let capacity = FREEZE_TREE_CAPACITY as u64;
-                // `account_count` includes each account that this block has removed twice: in the tree and as inverted.
+                // `account_count` includes each account that this block has removed twice: in the tree and as pending.
                 let has_capacity = new_count == 0
                     || account_count <= capacity
                     || (rule_version >= RuleVersion::V3 && account_count - 2 * self.count_removals() <= capacity);
@@ -115,7 +134,13 @@ impl FreezeState {
             }
             OrderAction::Unfreeze { freeze_order_id: id } if orders.active.contains_key(id) => {
                 require(!orders.lifted_in_queue.contains(id), Rejection::UnknownFreeze)?;
-                Ok(rule_version >= RuleVersion::V3 && self.has_queued_freeze_of(&orders.active[id].1))
+                Ok(rule_version >= RuleVersion::V3 && self.has_queued_restriction_of(&orders.active[id].1))
+            }
+            OrderAction::Hold { is_urgent, rows } => Ok(*is_urgent
+                && self.is_within_interval(time_ms)
+                && !rows.iter().all(|row| self.is_frozen(&row.account))),
+            OrderAction::LiftHold { rows } => {
+                Ok(self.has_queued_restriction_of(&rows.iter().map(|row| row.account).collect()))
             }
             OrderAction::Unfreeze { freeze_order_id: id } => {
                 // Version 1 also queues an unfreeze that names a queued unfreeze. It lifts nothing.
@@ -127,6 +152,7 @@ impl FreezeState {
             OrderAction::Reveal(_)
             | OrderAction::Identify(_)
             | OrderAction::Statement(_)
+            | OrderAction::Seize { .. }
             | OrderAction::Balances { .. } => Ok(false),
         }
     }
@@ -136,11 +162,9 @@ impl FreezeState {
         match &order.content.action {
             OrderAction::Freeze { accounts } => orders.queued_account_count += accounts.len() as u64,
             OrderAction::Unfreeze { freeze_order_id } => _ = orders.lifted_in_queue.insert(*freeze_order_id),
-            OrderAction::Reveal(_)
-            | OrderAction::Identify(_)
-            | OrderAction::Statement(_)
-            | OrderAction::Balances { .. } => {}
+            _ => {}
         }
+        list_reserved_shards(&order.content.action).for_each(|shard| self.slot_counts[shard] += 1);
         orders.queue.insert(order_id, (orders.queue.len() as u64, Arc::new(order.clone())));
     }
 
@@ -148,7 +172,8 @@ impl FreezeState {
         !self.orders.queue.is_empty() && !self.is_within_interval(time_ms)
     }
 
-    /// Removes all queued orders and returns them in their order of arrival.
+    /// Removes all queued orders and returns them in their order of arrival. Each keeps its slots until
+    /// [`Self::release_slots`], so that an earlier hold cannot take them.
     pub(super) fn drain_queue(&mut self) -> Vec<(OrderId, ApprovedOrder)> {
         self.orders.queued_account_count = 0;
         self.orders.lifted_in_queue.clear();
@@ -157,24 +182,59 @@ impl FreezeState {
         queue.into_iter().map(|(order_id, (_, order))| (order_id, Arc::unwrap_or_clone(order))).collect()
     }
 
+    pub(super) fn release_slots(&mut self, action: &OrderAction) {
+        list_reserved_shards(action).for_each(|shard| self.slot_counts[shard] -= 1);
+    }
+
     pub(super) fn add_freeze(&mut self, id: OrderId, accounts: &BTreeSet<AccountId>, cutoff: Sequence, time_ms: u64) {
         for account in accounts {
             if !self.is_frozen(account) {
-                self.invert_account(account);
-                self.orders.accepted_roots.clear();
-                self.orders.invalidation_time_ms = Some(time_ms);
+                self.set_restriction(*account, Restriction::Frozen);
+                self.discard_roots(Some(time_ms));
             }
         }
         self.orders.active.insert(id, (cutoff, Arc::new(accounts.clone())));
     }
 
-    pub(super) fn lift_freeze(&mut self, id: &OrderId) {
+    pub(super) fn lift_freeze(&mut self, id: &OrderId, holds: &HoldState) {
         let Some((_, accounts)) = self.orders.active.remove(id) else { return };
         let still_covered = self.find_coverage(&accounts).map(|(account, _)| account).collect();
-        accounts.difference(&still_covered).for_each(|account| self.invert_account(account));
+        for account in accounts.difference(&still_covered) {
+            self.set_restriction(*account, holds.get_amounts(account).map_or(Restriction::None, Restriction::Held));
+        }
     }
 
-    /// Returns whether the block at `time_ms` has discarded the accepted roots.
+    /// Gives `account` the leaf of `held`, or a gap if that is `None`. Returns `false` and does nothing if it is frozen.
+    pub(super) fn set_held_amounts(&mut self, account: AccountId, held: Option<HeldAmounts>) -> bool {
+        let has_leaf = !self.is_frozen(&account);
+        if has_leaf {
+            self.set_restriction(account, held.map_or(Restriction::None, Restriction::Held));
+        }
+        has_leaf
+    }
+
+    /// Makes every proof stale. A `time_ms` starts a freeze interval.
+    pub(super) fn discard_roots(&mut self, time_ms: Option<u64>) {
+        self.orders.accepted_roots.clear();
+        self.orders.invalidation_time_ms = time_ms.or(self.orders.invalidation_time_ms);
+    }
+
+    /// Returns whether `account` has a slot, or can get one.
+    pub(super) fn has_slot_for(&self, account: &AccountId) -> bool {
+        self.slot_counts[get_freeze_shard_index(account)] < FREEZE_TREE_CAPACITY
+            || self.get_restriction(account) != Restriction::None
+    }
+
+    fn has_slots_for<'a>(&self, mut accounts: impl Iterator<Item = &'a AccountId>) -> bool {
+        let mut slot_counts = self.slot_counts;
+        accounts.all(|account| {
+            let count = &mut slot_counts[get_freeze_shard_index(account)];
+            *count += 1;
+            *count <= FREEZE_TREE_CAPACITY
+        })
+    }
+
+    /// Returns whether the block at `time_ms` has started a freeze interval.
     pub(super) fn is_invalidated_at(&self, time_ms: u64) -> bool {
         self.orders.invalidation_time_ms == Some(time_ms)
     }
@@ -184,38 +244,51 @@ impl FreezeState {
     }
 
     pub(super) fn needs_root(&self) -> bool {
-        !self.inverted_accounts.is_empty() || self.orders.accepted_roots.is_empty()
+        !self.pending.is_empty() || self.orders.accepted_roots.is_empty()
     }
 
     /// Applies the block's net changes to the tree, removals first, and accepts the resulting root.
     pub(super) fn update_root(&mut self) {
-        let accounts = std::mem::take(&mut self.inverted_accounts).into_iter();
-        let (removed, added): (Vec<_>, Vec<_>) = accounts.partition(|account| self.tree.get_slot(account).is_some());
-        let removals = removed.into_iter().map(FreezeChange::Unfreeze);
-        self.tree.apply(&Vec::from_iter(removals.chain(added.into_iter().map(FreezeChange::Freeze))));
+        let changes =
+            std::mem::take(&mut self.pending).into_iter().map(|(account, new)| FreezeChange::new(account, new));
+        let (removals, others): (Vec<_>, Vec<_>) =
+            changes.partition(|change| matches!(change, FreezeChange::Unfreeze(_)));
+        self.tree.apply(&[removals, others].concat());
         self.orders.accepted_roots.insert(self.tree.root());
     }
 
     /// Returns the number of accounts that the current block has removed from the list.
     fn count_removals(&self) -> u64 {
-        self.inverted_accounts.iter().filter(|account| self.tree.get_slot(account).is_some()).count() as u64
+        self.pending.values().filter(|&&restriction| restriction == Restriction::None).count() as u64
     }
 
-    /// Returns whether a queued freeze names any of `accounts`.
-    fn has_queued_freeze_of(&self, accounts: &BTreeSet<AccountId>) -> bool {
-        self.orders.queue.values().any(|(_, order)| {
-            matches!(&order.content.action, OrderAction::Freeze { accounts: queued } if !queued.is_disjoint(accounts))
+    /// Returns whether a queued freeze or urgent hold names any of `accounts`.
+    fn has_queued_restriction_of(&self, accounts: &BTreeSet<AccountId>) -> bool {
+        self.orders.queue.values().any(|(_, order)| match &order.content.action {
+            OrderAction::Freeze { accounts: queued } => !queued.is_disjoint(accounts),
+            OrderAction::Hold { rows, .. } => rows.iter().any(|row| accounts.contains(&row.account)),
+            _ => false,
         })
     }
 
     fn is_frozen(&self, account: &AccountId) -> bool {
-        self.tree.get_slot(account).is_some() != self.inverted_accounts.contains(account)
+        self.get_restriction(account) == Restriction::Frozen
     }
 
-    fn invert_account(&mut self, account: &AccountId) {
-        if !self.inverted_accounts.remove(account) {
-            self.inverted_accounts.insert(*account);
-        }
+    fn get_restriction(&self, account: &AccountId) -> Restriction {
+        self.pending.get(account).copied().unwrap_or_else(|| self.tree.get_restriction(account))
+    }
+
+    fn set_restriction(&mut self, account: AccountId, restriction: Restriction) {
+        let hashed = self.tree.get_restriction(&account);
+        let previous = if restriction == hashed {
+            self.pending.remove(&account)
+        } else {
+            self.pending.insert(account, restriction)
+        };
+        let count = &mut self.slot_counts[get_freeze_shard_index(&account)];
+        *count += usize::from(restriction != Restriction::None);
+        *count -= usize::from(previous.unwrap_or(hashed) != Restriction::None);
     }
 
     /// Further freezes in the block that starts an interval invalidate no more proofs, so they need not wait.
@@ -225,18 +298,23 @@ impl FreezeState {
     }
 }
 
-/// Encodes the tree as its accounts' slots. Decoding hashes it again.
+/// Returns the shard of each slot that a queued order with `action` reserves.
+fn list_reserved_shards(action: &OrderAction) -> impl Iterator<Item = usize> {
+    let accounts = if let OrderAction::Freeze { accounts } = action { Some(accounts) } else { None };
+    accounts.into_iter().flatten().map(get_freeze_shard_index)
+}
+
+/// Encodes the tree as its entries. Decoding hashes it again.
 impl BorshSerialize for FreezeState {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let accounts = self.orders.active.values().flat_map(|(_, accounts)| accounts.iter());
-        let slots: BTreeMap<_, _> = accounts.filter_map(|id| Some((*id, self.tree.get_slot(id)?))).collect();
-        BorshSerialize::serialize(&(&self.orders, self.tree.version(), slots), writer)
+        BorshSerialize::serialize(&(&self.orders, self.tree.version(), self.tree.account_count() as u32), writer)?;
+        self.tree.list_entries().try_for_each(|entry| BorshSerialize::serialize(&entry, writer))
     }
 }
 
 impl BorshDeserialize for FreezeState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (orders, version, slots): (_, _, Vec<_>) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { orders, tree: FreezeTree::restore(version, slots)?, inverted_accounts: BTreeSet::new() })
+        let (orders, version, entries): (_, _, Vec<_>) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self::from_parts(orders, FreezeTree::restore(version, entries)?))
     }
 }

@@ -2,8 +2,8 @@
 
 use super::{IndexKey, proven_rules::PublicAction};
 use crate::{
-    BankAction, Committee, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, Operation, OutputNote, ProvenBody, Rejection,
-    RuleVersion, SignedAction, execution::state::require,
+    BankAction, Committee, NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, Operation, OrderAction, OrderEffect,
+    OutputNote, ProvenBody, Rejection, RuleVersion, SignedAction, execution::state::require,
 };
 use septet_crypto::{AccountId, BANK_COUNT, Digest, Note, NoteCommitment, PublicKey, derive_account_tag};
 use smallvec::{SmallVec, smallvec};
@@ -22,13 +22,13 @@ pub(super) struct PreparedOperation {
     pub id: Digest,
     /// The keys of a proven body. Otherwise the operation id, then the account of a registration or deposit, or the id
     /// of a conflicting operation. From rule version 2, a deposit's third key is that of its `deposit_id`. From version 3,
-    /// its fourth is that of the id's prefix.
+    /// its fourth is that of the id's prefix. A seizure's third key is that of its recipient's registration.
     pub keys: SmallVec<[IndexKey; 2]>,
     pub outputs: SmallVec<[(NoteCommitment, NoteTag); 2]>,
     pub authorization: Result<(), Rejection>,
     is_recorded_payment: bool,
-    /// Whether the last key is that of another operation: a conflicting one, or an opening's registration.
-    has_foreign_key: bool,
+    /// The number of keys at the end that are those of other operations: a conflicting one, or a registration.
+    foreign_key_count: usize,
 }
 
 impl PreparedOperation {
@@ -61,6 +61,8 @@ impl PreparedOperation {
         }
         let conflicting_id = operation.compute_conflicting_id(&committee.get_ledger_id(), id);
         keys.extend(conflicting_id.as_ref().map(IndexKey::from_operation_id));
+        let recipient = get_seizure_recipient(operation);
+        keys.extend(recipient.map(IndexKey::from_account));
         let authorization = match verification {
             Verification::Full => verify_authorization(operation, account, committee, approval_keys),
             Verification::Recorded => Ok(()),
@@ -75,13 +77,13 @@ impl PreparedOperation {
             outputs,
             authorization,
             is_recorded_payment,
-            has_foreign_key: conflicting_id.is_some() || is_opening,
+            foreign_key_count: usize::from(conflicting_id.is_some() || is_opening) + usize::from(recipient.is_some()),
         }
     }
 
     /// Returns the keys that are in the index once the operation is accepted.
     pub fn get_own_keys(&self) -> &[IndexKey] {
-        &self.keys[..self.keys.len() - usize::from(self.has_foreign_key)]
+        &self.keys[..self.keys.len() - self.foreign_key_count]
     }
 
     /// Returns the keys that earlier blocks may hold. A payment is recorded only if its nullifiers were unspent.
@@ -92,7 +94,7 @@ impl PreparedOperation {
 
 /// Returns the notes that `operation` creates.
 ///
-/// The note of a registration or deposit has its account's tag. Its `ciphertext` is the amount as eight bytes in
+/// The note of a registration, a deposit or a seizure has its account's tag. Its `ciphertext` is the amount as eight bytes in
 /// little endian, followed by zeros.
 pub fn list_outputs(operation: &Operation) -> Vec<OutputNote> {
     build_outputs(operation, get_public_note(operation)).into_vec()
@@ -108,7 +110,15 @@ fn build_outputs(operation: &Operation, public_note: Option<Note>) -> SmallVec<[
     smallvec![OutputNote { commitment: note.commit(), tag: NoteTag(derive_account_tag(&note.owner)), ciphertext }]
 }
 
+fn get_seizure_recipient(operation: &Operation) -> Option<&AccountId> {
+    let Operation::Order(order) = operation else { return None };
+    if let OrderAction::Seize { recipient, .. } = &order.content.action { Some(recipient) } else { None }
+}
+
 fn get_public_note(operation: &Operation) -> Option<Note> {
+    if let &Operation::Effect(OrderEffect::Credit { recipient, amount, .. }) = operation {
+        return Some(Note::for_deposit(recipient, amount));
+    }
     let Operation::Bank(SignedAction { bank, action, .. }) = operation else { return None };
     match action {
         BankAction::Register(registration) => {
@@ -133,7 +143,7 @@ pub(super) fn verify_authorization(
 ) -> Result<(), Rejection> {
     let to_rejection = |_| Rejection::InsufficientApprovals;
     match operation {
-        Operation::Payment(_) | Operation::Account(_) | Operation::Sweep(_) => Ok(()),
+        Operation::Payment(_) | Operation::Account(_) | Operation::Sweep(_) | Operation::Effect(_) => Ok(()),
         Operation::Order(order) => order.verify_approvals(approval_keys).map_err(to_rejection),
         Operation::Resolution(resolution) => resolution.verify_approvals(approval_keys).map_err(to_rejection),
         Operation::Bank(signed_action) => {

@@ -3,7 +3,7 @@
 use super::{IndexKey, KeyOrigin, LedgerState, Outcome, state::require};
 use crate::{AccountKind, CircuitKind, ProofContext, ProvenBody, Rejection, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::Digest;
+use septet_crypto::{AccountId, Amount, Digest};
 use septet_proof::TransitionInputs;
 use smallvec::SmallVec;
 use std::io;
@@ -15,7 +15,7 @@ const ID_KEY_INDEX: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) enum PublicAction {
     Opening,
-    Burn,
+    Burn(AccountId, Amount),
 }
 
 impl ProvenBody<'_> {
@@ -24,7 +24,7 @@ impl ProvenBody<'_> {
         match body.kind {
             AccountKind::Private { .. } => None,
             AccountKind::Opening { .. } => Some(PublicAction::Opening),
-            AccountKind::Burn { .. } => Some(PublicAction::Burn),
+            AccountKind::Burn { account, amount } => Some(PublicAction::Burn(account, amount.into())),
         }
     }
 
@@ -110,6 +110,11 @@ impl LedgerState {
         if let (Outcome::Accepted { .. }, Some(withdrawal)) = (outcome, body.get_withdrawal()) {
             self.issuance[withdrawal.paying_bank.to_index()].withdrawn += u128::from(withdrawal.amount.get());
         }
+        if let (Outcome::Accepted { .. }, Some(PublicAction::Burn(account, amount))) =
+            (outcome, body.get_public_action())
+        {
+            self.apply_burn(account, amount);
+        }
         Ok(outcome)
     }
 
@@ -139,11 +144,11 @@ impl LedgerState {
             let (expected_month, _) = self.find_month_key(context.anchor_time_ms).ok_or(Rejection::NoMonthKey)?;
             require(month == expected_month, Rejection::WrongMonth)?;
         }
-        // No account has a hold yet, so the root with the hold leaves equals the root without them.
         require(context.freeze_root.is_none_or(|root| self.freezes.accepts_root(&root)), Rejection::StaleFreezeRoot)?;
         require(registration.iter().all(Option::is_some), Rejection::UnknownAccount)?;
-        // No order seizes money yet, so every burn exceeds the seized amount.
-        require(public_action != Some(PublicAction::Burn), Rejection::ExcessBurn)?;
+        if let Some(PublicAction::Burn(account, amount)) = public_action {
+            self.check_burn(&account, amount)?;
+        }
         Ok(self.accept_operation())
     }
 }

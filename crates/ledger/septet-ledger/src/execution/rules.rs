@@ -9,7 +9,7 @@ use super::{
 };
 use crate::{
     ApprovedOrder, ApprovedResolution, BankAction, CommitteeEpoch, Genesis, KeyId, Operation, Order, OrderAction,
-    Rejection, Resolution, ResolutionAction, RuleActivation, RuleVersion, ServiceDirectory, SignedAction,
+    OrderEffect, Rejection, Resolution, ResolutionAction, RuleActivation, RuleVersion, ServiceDirectory, SignedAction,
 };
 use septet_crypto::{BankId, LedgerId, OrderId, PublicKey};
 use septet_escrow::{BadShareEvidence, CHUNK_SIZE};
@@ -19,13 +19,15 @@ use std::sync::Arc;
 const BLAME_SUSPENSION_MS: u64 = 60_000;
 
 impl LedgerState {
-    /// Applies `operation` as the next entry. `origins` has one element for each of `prepared.keys`.
+    /// Applies `operation` as the next entry. `origins` has one element for each of `prepared.keys`. The
+    /// entries that must follow it are added to `effects`.
     pub(super) fn apply_operation(
         &mut self,
         genesis: &Genesis,
         operation: &Operation,
         prepared: &PreparedOperation,
         origins: &[Option<KeyOrigin>],
+        effects: &mut Vec<OrderEffect>,
     ) -> Result<Outcome, Rejection> {
         if let Some(body) = operation.to_proven_body() {
             return self.apply_proven_body(body, &prepared.keys, origins);
@@ -39,31 +41,39 @@ impl LedgerState {
             // `prepared` was verified under the keys at the start of the block, some of which are now replaced.
             verify_authorization(operation, None, self.get_committee(genesis), &self.parameters.approval_keys)?;
         }
-        // A console that was restored from a backup can sign a second deposit for a reference that it has used.
-        require(origins.iter().skip(2).all(Option::is_none), Rejection::RepeatedDepositId)?;
-        let has_present_key = origins.iter().any(Option::is_some);
         match operation {
             Operation::Payment(_) | Operation::Account(_) | Operation::Sweep(_) => unreachable!("it needs a proof"),
-            Operation::Bank(signed_action) => self.apply_bank_action(genesis, signed_action, has_present_key),
-            Operation::Order(order) => self.submit_order(OrderId(prepared.id), order, has_present_key),
+            Operation::Bank(signed_action) => {
+                // A console that was restored from a backup can sign a second deposit for a reference that it has used.
+                require(origins.iter().skip(2).all(Option::is_none), Rejection::RepeatedDepositId)?;
+                self.apply_bank_action(genesis, signed_action, origins.iter().any(Option::is_some))
+            }
+            Operation::Order(order) => self.submit_order(genesis, OrderId(prepared.id), order, origins, effects),
             Operation::Resolution(resolution) => self.apply_resolution(genesis, resolution),
+            Operation::Effect(_) => Err(Rejection::InvalidOrder),
         }
     }
 
-    /// Applies an order that has passed every check as the next entry.
-    pub(super) fn apply_order(&mut self, order_id: OrderId, order: &Order) {
+    /// Applies an order that has passed every check as the next entry, and returns the entries that must follow it.
+    pub(super) fn apply_order(&mut self, order_id: OrderId, order: &Order) -> Vec<OrderEffect> {
         let (sequence, time_ms) = (self.get_next_sequence(), self.checkpoint.time_ms);
+        Arc::make_mut(&mut self.orders).push(OrderSummary { order_id, kind: order.get_kind(), sequence, time_ms });
         match &order.action {
             OrderAction::Freeze { accounts } => {
                 Arc::make_mut(&mut self.freezes).add_freeze(order_id, accounts, sequence, time_ms);
             }
-            OrderAction::Unfreeze { freeze_order_id } => Arc::make_mut(&mut self.freezes).lift_freeze(freeze_order_id),
+            OrderAction::Unfreeze { freeze_order_id } => {
+                Arc::make_mut(&mut self.freezes).lift_freeze(freeze_order_id, &self.extension.holds);
+            }
+            OrderAction::Hold { is_urgent, rows } => return self.add_holds(order_id, rows, *is_urgent),
+            OrderAction::LiftHold { rows } => return self.lift_holds(order_id, rows),
+            OrderAction::Seize { recipient, rows } => return self.seize_holds(order_id, *recipient, rows),
             OrderAction::Reveal(_)
             | OrderAction::Identify(_)
             | OrderAction::Statement(_)
             | OrderAction::Balances { .. } => {}
         }
-        Arc::make_mut(&mut self.orders).push(OrderSummary { order_id, kind: order.get_kind(), sequence, time_ms });
+        Vec::new()
     }
 
     /// From version 2, sets the freeze interval that follows the current block, if that block has invalidated proofs.
@@ -104,7 +114,7 @@ impl LedgerState {
             BankAction::PostCeremonyPart(part) => self.count_ceremony_part(*bank, part)?,
             BankAction::RecordPayout(_) | BankAction::AnchorAuditLog(_) => {}
             BankAction::RevokeOrder(order_id) => {
-                require(!has_present_key && !self.freezes.is_queued(order_id), Rejection::CommittedOrder)?;
+                require(!has_present_key && !self.is_order_queued(order_id), Rejection::CommittedOrder)?;
             }
             BankAction::Blame(evidence) => return self.apply_blame(genesis, *bank, evidence),
         }
@@ -148,23 +158,33 @@ impl LedgerState {
         Ok(self.accept_operation())
     }
 
+    /// `origins` are those of the order's id, of its revocation and, for a seizure, of the recipient's registration.
     fn submit_order(
         &mut self,
+        genesis: &Genesis,
         order_id: OrderId,
         order: &ApprovedOrder,
-        is_revoked: bool,
+        origins: &[Option<KeyOrigin>],
+        effects: &mut Vec<OrderEffect>,
     ) -> Result<Outcome, Rejection> {
-        require(!is_revoked, Rejection::RevokedOrder)?;
+        require(origins[..2].iter().all(Option::is_none), Rejection::RevokedOrder)?;
         self.check_approval_scope(order.content.ledger_id, order.content.approval_deadline_ms)?;
         order.content.validate().map_err(|_| Rejection::InvalidOrder)?;
         if self.get_rule_version() >= RuleVersion::V2 {
             self.extension.court_keys.check_order(&order.content)?;
         }
+        require(origins[2..].iter().all(Option::is_some), Rejection::UnknownAccount)?;
+        self.check_named_holds(&order.content)?;
+        if matches!(order.content.action, OrderAction::Hold { is_urgent: false, .. })
+            && self.extension.holds.is_within_interval(self.checkpoint.time_ms, genesis.get_hold_interval_ms())
+        {
+            return self.extension.holds.enqueue_order(order_id, order).map(|()| Outcome::Queued);
+        }
         if self.freezes.check_action(&order.content.action, self.checkpoint.time_ms, self.get_rule_version())? {
             Arc::make_mut(&mut self.freezes).enqueue_order(order_id, order);
             return Ok(Outcome::Queued);
         }
-        self.apply_order(order_id, &order.content);
+        *effects = self.apply_order(order_id, &order.content);
         Ok(self.accept_operation())
     }
 

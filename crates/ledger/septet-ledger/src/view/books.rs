@@ -86,6 +86,7 @@ impl BookEntry {
                     sealed_claim: output.ciphertext.into(),
                 }
             }
+            Operation::Effect(_) => return None,
         };
         Some(Self { sequence: entry.sequence, time_ms: entry.time_ms, action })
     }

@@ -7,6 +7,7 @@ mod actions;
 mod bank;
 mod books;
 mod history;
+mod holds;
 mod month_keys;
 mod payment_keys;
 mod tracing;
@@ -20,6 +21,7 @@ pub use actions::*;
 pub use bank::*;
 pub use books::*;
 pub use history::*;
+pub use holds::*;
 pub use month_keys::*;
 pub use payment_keys::*;
 pub use tracing::*;
@@ -27,7 +29,7 @@ pub use wallet::*;
 
 use crate::{ChainLink, Checkpoint, CourtKeys, LedgerEntry, Operation, RuleSchedule, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{BANK_COUNT, Digest, EscrowPoint, FieldElement, FreezeExcerpt, FreezeUpdate};
+use septet_crypto::{BANK_COUNT, Digest, EscrowPoint, FieldElement, FreezeChange, FreezeExcerpt, FreezeUpdate};
 
 /// Most items that one query names or one result lists.
 pub const MAX_QUERY_ITEMS: usize = 16_384;
@@ -165,6 +167,10 @@ define_queries! {
     FindLeafOrigins -> Vec<LeafOrigin>,
     CountEntriesBefore -> u64,
     ListBookEntries -> BookPage,
+    FindHolds -> HoldStatus,
+    GetHoldTotals -> HoldTotals,
+    GetOrderOutcomes -> Option<CommittedOutcomes>,
+    ListFreezeChanges -> Option<Vec<FreezeChange>>,
 }
 
 impl Query {
@@ -193,6 +199,7 @@ impl Query {
                 | Self::GetPaymentKeys(_)
                 | Self::GetNotePosition(_)
                 | Self::GetFreezeUpdate(_)
+                | Self::ListFreezeChanges(_)
                 | Self::GetFreezeExcerpt(_)
                 | Self::FindPayment(_)
                 | Self::GetWalletOperation(_)

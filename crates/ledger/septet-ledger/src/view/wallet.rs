@@ -153,6 +153,14 @@ pub struct GetFreezeUpdate {
     pub since_version: u64,
 }
 
+/// Asks for the first page of the freeze list's changes after `since_version`, however many follow it. The result is
+/// `None` if the bank no longer has them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ListFreezeChanges {
+    /// The version of the list that the caller has.
+    pub since_version: u64,
+}
+
 /// Asks for consecutive shards of the freeze list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetFreezeExcerpt {
@@ -177,7 +185,7 @@ pub enum NullifierStatus {
     SpentInBaseState,
 }
 
-/// Asks for an entry. The result is `None` unless it has a proof, or is a registration or a deposit.
+/// Asks for an entry. The result is `None` unless it has a proof, or is a registration, a deposit or the credit of a seizure.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetWalletOperation(pub Sequence);
 

@@ -11,7 +11,7 @@ use septet_ledger::{
 use septet_proof::{AccountInputs, Instance as _, SweepInputs};
 use std::num::NonZeroU64;
 
-fn create_bank() -> MemoryBank {
+pub fn create_bank() -> MemoryBank {
     let mut bank = MemoryBank::with_escrow_key(RuleVersion::V4);
     add_account_circuits(&mut bank);
     generate_month_key(&mut bank);
@@ -19,7 +19,7 @@ fn create_bank() -> MemoryBank {
     bank
 }
 
-fn create_operation(bank: &MemoryBank, index: u64, edit_body: impl FnOnce(&mut AccountBody)) -> Operation {
+pub fn create_operation(bank: &MemoryBank, index: u64, edit_body: impl FnOnce(&mut AccountBody)) -> Operation {
     let mut body = create_account_body(bank.get_state(), index);
     edit_body(&mut body);
     Operation::Account(body.into())

@@ -65,11 +65,14 @@ fn rejects_order_without_five_current_approvals_for_its_content() {
 fn reserves_freeze_list_capacity_for_queued_orders() {
     let mut bank = MemoryBank::with_escrow_key(RuleVersion::LATEST);
     bank.assert_accepted(&bank.create_freeze(0, [0]));
-    let accounts: Vec<_> = (1..FREEZE_TREE_CAPACITY as u64).map(|index| AccountId(index.into())).collect();
+    let accounts: Vec<_> = (1..=FREEZE_TREE_CAPACITY as u64).map(|index| AccountId(index.into())).collect();
     let actions = accounts
         .chunks(MAX_FREEZE_ACCOUNTS)
         .map(|chunk| OrderAction::Freeze { accounts: chunk.iter().copied().collect() });
     let freezes = actions.map(|action| Operation::Order(add_approvals(bank.create_order(1, action))));
     assert_eq!(bank.commit_block(1, freezes.collect()).outcomes, [Outcome::Queued; 11]);
-    bank.assert_rejected(&bank.create_freeze(2, [2]), Rejection::FreezeListFull);
+    let action = OrderAction::Freeze { accounts: [AccountId(0.into())].into() };
+    bank.assert_rejected(&Operation::Order(add_approvals(bank.create_order(2, action))), Rejection::FreezeListFull);
+    // The other shards have their own capacity.
+    assert_eq!(bank.submit_operation(&bank.create_freeze(3, [2])), Outcome::Queued);
 }

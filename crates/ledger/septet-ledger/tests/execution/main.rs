@@ -3,6 +3,8 @@
 mod accounts;
 mod ceremonies;
 mod freezes;
+mod hold_model;
+mod holds;
 mod keys;
 mod month_keys;
 mod orders;

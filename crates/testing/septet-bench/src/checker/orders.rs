@@ -94,7 +94,10 @@ impl<'a> OrderChecker<'a> {
             OrderAction::Reveal(_)
             | OrderAction::Identify(_)
             | OrderAction::Statement(_)
-            | OrderAction::Balances { .. } => {}
+            | OrderAction::Balances { .. }
+            | OrderAction::Hold { .. }
+            | OrderAction::LiftHold { .. }
+            | OrderAction::Seize { .. } => {}
         }
     }
 

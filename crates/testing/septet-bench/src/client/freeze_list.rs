@@ -5,8 +5,8 @@ use foldhash::HashMap;
 use itertools::{EitherOrBoth, Itertools};
 use rayon::prelude::*;
 use septet_crypto::{
-    AccountId, FREEZE_SHARD_COUNT, FreezeChange, FreezeRoot, FreezeShard, FreezeSummary, FreezeTree, ShardSlots,
-    get_freeze_shard_index,
+    AccountId, FREEZE_SHARD_COUNT, FreezeChange, FreezeRoot, FreezeShard, FreezeSummary, FreezeTree, Restriction,
+    ShardEntry, ShardSlots, get_freeze_shard_index,
 };
 use std::ops::Range;
 
@@ -32,7 +32,7 @@ impl FreezeList {
         let changes_by_shard = changes.iter().copied().into_group_map_by(FreezeChange::get_shard_index);
         let shards = self.shards.par_iter_mut().enumerate();
         shards.for_each(|(index, shard)| changes_by_shard.get(&index).into_iter().for_each(|own| shard.apply(own)));
-        self.changed_accounts.extend(changes.iter().map(get_changed_account));
+        self.changed_accounts.extend(changes.iter().map(FreezeChange::get_account));
     }
 
     /// Replaces the shards from `first_index` on with the unverified `contents`.
@@ -46,7 +46,7 @@ impl FreezeList {
         };
         let shards = self.shards.par_iter_mut().enumerate().skip(first_index);
         let (changes, results): (Vec<_>, Vec<_>) = shards.zip(contents).map(replace_shard).unzip();
-        self.changed_accounts.extend(changes.iter().flatten().map(get_changed_account));
+        self.changed_accounts.extend(changes.iter().flatten().map(FreezeChange::get_account));
         Ok(results.into_iter().collect::<Result<_, _>>()?)
     }
 
@@ -62,22 +62,22 @@ impl FreezeList {
         let outdated = self.find_outdated_shards(summary, 0);
         ensure!(outdated.is_none(), "freeze shards {outdated:?} differ from the certified ones");
         self.version = summary.version;
-        let is_frozen = |account| self.shards[get_freeze_shard_index(&account)].get_slot(&account).is_some();
+        let is_frozen =
+            |account| self.shards[get_freeze_shard_index(&account)].get_restriction(&account) == Restriction::Frozen;
         Ok(self.changed_accounts.drain(..).map(|account| (account, is_frozen(account))).collect())
     }
 }
 
-fn get_changed_account(&(FreezeChange::Freeze(account) | FreezeChange::Unfreeze(account)): &FreezeChange) -> AccountId {
-    account
-}
-
-/// Returns the unfreezes, and then the freezes by slot, that lead from `old` to `new`. Both are sorted by account.
+/// Returns the removals, and then the other changes by slot, that lead from `old` to `new`. Both are sorted by account.
 fn list_changes(old: &ShardSlots, new: &ShardSlots) -> Vec<FreezeChange> {
-    let pairs = old.iter().merge_join_by(new, |(left, _), (right, _)| left.cmp(right));
+    let pairs = old.iter().merge_join_by(new, |left, right| left.account.cmp(&right.account));
     let changes = pairs.filter_map(|pair| match pair {
-        EitherOrBoth::Left(&(account, _)) => Some((0, FreezeChange::Unfreeze(account))),
-        EitherOrBoth::Right(&(account, slot)) => Some((slot, FreezeChange::Freeze(account))),
-        EitherOrBoth::Both(..) => None,
+        EitherOrBoth::Left(entry) => Some((0, FreezeChange::Unfreeze(entry.account))),
+        EitherOrBoth::Both(old, new) if old.held == new.held => None,
+        EitherOrBoth::Right(&ShardEntry { account, slot, held })
+        | EitherOrBoth::Both(_, &ShardEntry { account, slot, held }) => {
+            Some((slot, FreezeChange::new(account, held.map_or(Restriction::Frozen, Restriction::Held))))
+        }
     });
     changes.sorted_by_key(|(slot, _)| *slot).map(|(_, change)| change).collect()
 }

@@ -140,7 +140,9 @@ impl Officers {
     ) -> Result<OrderDetail> {
         let order_id = record.order_id.context("the order was not proposed")?;
         let _permit = match record.kind {
-            OrderKind::Freeze | OrderKind::Unfreeze => Some(self.poll_permits[bank.to_index()].acquire().await?),
+            OrderKind::Freeze | OrderKind::Unfreeze | OrderKind::Hold | OrderKind::LiftHold | OrderKind::Seize => {
+                Some(self.poll_permits[bank.to_index()].acquire().await?)
+            }
             OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement | OrderKind::Balances => None,
         };
         let poll = async || {

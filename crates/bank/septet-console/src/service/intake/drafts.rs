@@ -257,7 +257,11 @@ impl Intake {
             OrderKind::Unfreeze => return Ok((parse_unfreeze(&request.targets)?, TargetList::default())),
             OrderKind::Freeze => MAX_FREEZE_ACCOUNTS,
             OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
-            kind @ (OrderKind::Statement | OrderKind::Balances) => {
+            kind @ (OrderKind::Statement
+            | OrderKind::Balances
+            | OrderKind::Hold
+            | OrderKind::LiftHold
+            | OrderKind::Seize) => {
                 return Err(
                     ErrorCode::InvalidInput.with_message(format_args!("the console takes no order of kind {kind}"))
                 );

@@ -297,7 +297,11 @@ impl Orders {
                 }
                 labels.is_empty()
             }
-            OrderAction::Statement(_) | OrderAction::Balances { .. } => false,
+            OrderAction::Statement(_)
+            | OrderAction::Balances { .. }
+            | OrderAction::Hold { .. }
+            | OrderAction::LiftHold { .. }
+            | OrderAction::Seize { .. } => false,
             OrderAction::Reveal(_) | OrderAction::Identify(_) if labels.len() != order.count_targets() => false,
             OrderAction::Reveal(disclosure) | OrderAction::Identify(disclosure) => {
                 let outcomes = resolve_targets(self.ledger.get_validator(), labels).await.map_err(to_ledger_error)?;

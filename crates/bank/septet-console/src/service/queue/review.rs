@@ -70,7 +70,13 @@ impl OrderQueue {
                 review.unregistered_count = statuses.iter().filter(|status| !status.is_registered).count();
                 review.still_frozen_count = statuses.iter().filter(has_other_freeze).count();
             }
-            OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement | OrderKind::Balances => {
+            OrderKind::Reveal
+            | OrderKind::Identify
+            | OrderKind::Statement
+            | OrderKind::Balances
+            | OrderKind::Hold
+            | OrderKind::LiftHold
+            | OrderKind::Seize => {
                 let Some(court_key) = order.get_court_key().filter(|_| order.is_open()) else { return Ok(()) };
                 match self.ledger.check_court_key(&order.court, court_key).await {
                     Err(error) if error.code == ErrorCode::InvalidInput => review.court_key_error = Some(error.message),

@@ -33,6 +33,9 @@ fn describe_kind(kind: OrderKind) -> (&'static str, &'static str) {
             ("Disclose account statements", "Finds and decrypts the payments of the listed accounts in a period.")
         }
         OrderKind::Balances => ("Disclose balances", "Decrypts the balance of each listed account, and no payment."),
+        OrderKind::Hold => ("Hold amounts", "Stops each listed account from spending an amount."),
+        OrderKind::LiftHold => ("Lift holds", "Releases held amounts, wholly or in part."),
+        OrderKind::Seize => ("Seize amounts", "Moves held amounts to the court's account."),
     }
 }
 
@@ -87,9 +90,12 @@ fn render_target_inputs(intake: &Intake, kind: OrderKind) -> Markup {
         OrderKind::Reveal => (MAX_DISCLOSURE_TARGETS, "References such as P1042-7F3A9C2B"),
         OrderKind::Identify => (MAX_DISCLOSURE_TARGETS, "Account ids or addresses"),
         OrderKind::Statement => (septet_ledger::MAX_STATEMENT_ACCOUNTS, "Account ids or addresses"),
-        OrderKind::Freeze | OrderKind::Unfreeze | OrderKind::Balances => {
-            (MAX_FREEZE_ACCOUNTS, "Account ids or addresses")
-        }
+        OrderKind::Freeze
+        | OrderKind::Unfreeze
+        | OrderKind::Balances
+        | OrderKind::Hold
+        | OrderKind::LiftHold
+        | OrderKind::Seize => (MAX_FREEZE_ACCOUNTS, "Account ids or addresses"),
     };
     let file_label = "Upload a text, CSV or XLSX file";
     html! {

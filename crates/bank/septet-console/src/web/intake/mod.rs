@@ -105,7 +105,7 @@ async fn start_intake(Extension(store): Store, session: Session) -> Result<Respo
                 .fields
                 .set_text("targets", format_accounts(accounts.iter().map(|account| account.account_id).collect()));
         }
-        Ok(OrderKind::Freeze | OrderKind::Balances) => {}
+        Ok(OrderKind::Freeze | OrderKind::Balances | OrderKind::Hold | OrderKind::LiftHold | OrderKind::Seize) => {}
         Ok(OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement) => {
             intake.fields.set_text("recipient", session.console.bank)
         }

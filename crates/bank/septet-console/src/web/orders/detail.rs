@@ -73,7 +73,13 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
         }
         (
             OrderStatus::Committed,
-            OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement | OrderKind::Balances,
+            OrderKind::Reveal
+            | OrderKind::Identify
+            | OrderKind::Statement
+            | OrderKind::Balances
+            | OrderKind::Hold
+            | OrderKind::LiftHold
+            | OrderKind::Seize,
         ) => {
             if session.console.banks.is_recipient(order) {
                 "Every row has been decrypted and verified.".into()

@@ -16,7 +16,13 @@ use crate::{
 
 pub fn get_target_noun(kind: OrderKind) -> &'static str {
     match kind {
-        OrderKind::Freeze | OrderKind::Identify | OrderKind::Statement | OrderKind::Balances => "account",
+        OrderKind::Freeze
+        | OrderKind::Identify
+        | OrderKind::Statement
+        | OrderKind::Balances
+        | OrderKind::Hold
+        | OrderKind::LiftHold
+        | OrderKind::Seize => "account",
         OrderKind::Unfreeze => "freeze",
         OrderKind::Reveal => "payment",
     }
@@ -31,6 +37,9 @@ pub fn describe_scope(kind: OrderKind, target_count: usize) -> String {
         OrderKind::Identify => "Identify",
         OrderKind::Statement => "Statement",
         OrderKind::Balances => "Balances",
+        OrderKind::Hold => "Hold",
+        OrderKind::LiftHold => "Lift holds of",
+        OrderKind::Seize => "Seize from",
     };
     format!("{verb} {}", format_count(target_count, get_target_noun(kind)))
 }

@@ -109,7 +109,13 @@ async fn show_rows(session: Session, Path(order_id): Path<OrderId>, Query(query)
     let label = match detail.order.kind {
         OrderKind::Reveal => "Payment reference, account or exact amount",
         OrderKind::Identify => "Name, identity number, address or account",
-        OrderKind::Freeze | OrderKind::Unfreeze | OrderKind::Statement | OrderKind::Balances => "Account",
+        OrderKind::Freeze
+        | OrderKind::Unfreeze
+        | OrderKind::Statement
+        | OrderKind::Balances
+        | OrderKind::Hold
+        | OrderKind::LiftHold
+        | OrderKind::Seize => "Account",
     };
     let headings = get_row_headings(detail.order.kind);
     let body = html! {

@@ -1,0 +1,105 @@
+//! The rules for holds, lifts, expiries, seizures and burns. Each change of an account's holds reaches the freeze tree at
+//! the end of its block.
+
+use super::{LedgerState, state::require};
+use crate::{HoldId, HoldRow, LiftRow, Order, OrderAction, OrderEffect, Rejection, RowOutcome, RowRefusal, SeizureRow};
+use septet_crypto::{AccountId, Amount, OrderId};
+use std::sync::Arc;
+
+/// Most holds that expire in one block. The others follow in the next blocks.
+const MAX_BLOCK_EXPIRIES: usize = 2_048;
+
+impl LedgerState {
+    /// Returns whether the order has been queued, and not sequenced yet.
+    pub fn is_order_queued(&self, order_id: &OrderId) -> bool {
+        self.freezes.is_queued(order_id) || self.extension.holds.is_queued(order_id)
+    }
+
+    /// Rejects a lift or seizure that would be sequenced before one of its holds. It can be submitted again.
+    pub(super) fn check_named_holds(&self, order: &Order) -> Result<(), Rejection> {
+        let is_early = match &order.action {
+            // The lift of a queued urgent hold is queued behind it.
+            OrderAction::LiftHold { rows } => {
+                rows.iter().any(|row| self.extension.holds.is_queued(&row.hold_id.order_id))
+            }
+            OrderAction::Seize { rows, .. } => rows.iter().any(|row| self.is_order_queued(&row.hold_id.order_id)),
+            _ => false,
+        };
+        require(!is_early, Rejection::QueuedHold)
+    }
+
+    pub(super) fn add_holds(&mut self, order_id: OrderId, rows: &[HoldRow], is_urgent: bool) -> Vec<OrderEffect> {
+        let (cutoff, time_ms) = (self.get_next_sequence(), self.checkpoint.time_ms);
+        let (holds, freezes) = (&mut self.extension.holds, Arc::make_mut(&mut self.freezes));
+        let add_hold = |(row, row_index): (&HoldRow, u32)| {
+            require(row.expiry_ms.is_none_or(|expiry_ms| time_ms < expiry_ms), RowRefusal::Expired)?;
+            require(freezes.has_slot_for(&row.account), RowRefusal::HoldListFull)?;
+            let amount = holds.add_hold(HoldId { order_id, row_index }, row, cutoff)?;
+            if freezes.set_held_amounts(row.account, holds.get_amounts(&row.account)) {
+                // A routine hold starts no freeze interval, so no freeze waits because of it.
+                freezes.discard_roots(is_urgent.then_some(time_ms));
+            }
+            Ok(amount)
+        };
+        let outcomes = rows.iter().zip(0..).map(add_hold).map(to_outcome).collect();
+        if !is_urgent {
+            holds.start_interval(time_ms);
+        }
+        vec![OrderEffect::Outcomes { order_id, outcomes }]
+    }
+
+    pub(super) fn lift_holds(&mut self, order_id: OrderId, rows: &[LiftRow]) -> Vec<OrderEffect> {
+        let sequence = self.get_next_sequence();
+        let lift_hold = |row: &LiftRow| {
+            self.extension.holds.lift_hold(row, sequence).inspect(|_| self.publish_amounts(row.account))
+        };
+        vec![OrderEffect::Outcomes { order_id, outcomes: rows.iter().map(lift_hold).map(to_outcome).collect() }]
+    }
+
+    pub(super) fn seize_holds(
+        &mut self,
+        order_id: OrderId,
+        recipient: AccountId,
+        rows: &[SeizureRow],
+    ) -> Vec<OrderEffect> {
+        let (sequence, time_ms, initial) =
+            (self.get_next_sequence(), self.checkpoint.time_ms, self.extension.holds.clone());
+        let seize_hold = |row: &SeizureRow| {
+            let result = self.extension.holds.seize_hold(row, &initial, sequence, time_ms);
+            result.inspect(|_| self.publish_amounts(row.account))
+        };
+        let results = Vec::from_iter(rows.iter().map(seize_hold));
+        let amount = Amount(results.iter().flatten().map(|amount| amount.0).sum());
+        let outcomes = OrderEffect::Outcomes { order_id, outcomes: results.into_iter().map(to_outcome).collect() };
+        let credit = (amount != Amount::ZERO).then_some(OrderEffect::Credit { order_id, recipient, amount });
+        [outcomes].into_iter().chain(credit).collect()
+    }
+
+    pub(super) fn expire_holds(&mut self) {
+        let (next_sequence, time_ms) = (self.get_next_sequence(), self.checkpoint.time_ms);
+        for _ in 0..MAX_BLOCK_EXPIRIES {
+            let Some(account) = self.extension.holds.expire_hold(time_ms, next_sequence) else { return };
+            self.publish_amounts(account);
+        }
+    }
+
+    pub(super) fn check_burn(&self, account: &AccountId, amount: Amount) -> Result<(), Rejection> {
+        let holds = self.extension.holds.get_account(account);
+        require(holds.is_some_and(|holds| amount <= holds.seized), Rejection::ExcessBurn)
+    }
+
+    pub(super) fn apply_burn(&mut self, account: AccountId, amount: Amount) {
+        let sequence = self.get_next_sequence();
+        self.extension.holds.burn_amount(account, amount, sequence);
+        self.publish_amounts(account);
+    }
+
+    /// Passes on a change that does not raise the floor, so the accepted roots stay.
+    fn publish_amounts(&mut self, account: AccountId) {
+        Arc::make_mut(&mut self.freezes).set_held_amounts(account, self.extension.holds.get_amounts(&account));
+    }
+}
+
+fn to_outcome(result: Result<Amount, RowRefusal>) -> RowOutcome {
+    result.map_or_else(|cause| RowOutcome::Refused { cause }, |amount| RowOutcome::Applied { amount })
+}
