@@ -119,8 +119,9 @@ that each run was given. The run at 1,000/s had finished its load and was readin
 At 500/s the machine was already 80% busy. CPU time for each payment, in ms: generator 21.9, workers 14.4, validators 7.2, hosts 3.8, relays 3.2, consoles and custodians 0.6. The target allows 10.7 in all.
 Banks need 2.4 ms to settle a payment at 8,000/s, so most of their 21.6 is fixed cost and reads. We have not separated the two. The next steps are a profile at this rate, and the search for deposits in every sync.
 
-Two payrolls failed with "three banks refused", and left 126 rows unpaid. The rest of that message was cut off. By reading, the driver's `MAX_CONSECUTIVE_REFUSALS` counts the refusals of all
-subaccounts together, so one freeze can exhaust it. That is not confirmed, and has no test. **The checker reported no violation for those rows**, although its rule `FailedPayment` exists for them, and we have not found out why.
+Two payrolls failed with "three banks refused", and left 126 rows unpaid. The rest of that message was cut off. The driver allowed eight refusals for all subaccounts together, so one freeze exhausted them.
+It now allows eight for each running attempt, and `pays_a_batch_whose_concurrent_proofs_are_all_refused` is the test. The checker had reported no violation. Its rule excused a payment whose first ten seconds included the injection of any fault,
+during which the quorum counts as unknown, and the freeze followed the faults by 7 s. We did not keep that run's history, so this cause is inferred. The rule also skipped all generators but the first. It now tolerates a second without a known quorum, up to the failure.
 
 A later run at 1,000/s, with both of those changes, ended after 294 s and paid 601/s. All payments were paid in the end, but 535 syncs failed and 2,934 submitted operations had no acknowledgement. The generator
-used 47% of the CPU time, and began its slowest 1% of payments 13 s late. This run had no violation either, so the checker does not enforce the deadline on whole payments.
+used 47% of the CPU time, and began its slowest 1% of payments 13 s late. This run had no violation either, because the checker had no deadline for whole payments. That is now the rule `late_payment`.

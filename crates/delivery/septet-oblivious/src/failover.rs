@@ -22,6 +22,8 @@ use crate::{
 
 /// A gateway counts as down once this many relays have failed to reach it. Each further one would see the client's address.
 const MAX_RELAYS_PER_GATEWAY: usize = 3;
+/// One relay can lie that a gateway refuses its connections. A request reaches each relay once for each gateway.
+const MIN_AGREEING_RELAYS: usize = 2;
 /// A relay that has just delivered a response is more likely to work than the gateway that is silent.
 const RELAY_CONFIDENCE_TIME: Duration = Duration::from_secs(2);
 /// The round trips of the TCP and TLS handshakes, and of the first request.
@@ -150,6 +152,8 @@ impl Schedule<'_> {
         let causes = Vec::from_iter(causes).join("; ");
         if failures().all(|(_, failure)| matches!(failure, RelayFailure::Exchange(ClientError::Connection(_)))) {
             ClientError::Connection(causes)
+        } else if failures().filter(|(_, failure)| failure.is_gateway_unreachable()).count() >= MIN_AGREEING_RELAYS {
+            ClientError::Unreachable(causes)
         } else {
             ClientError::Transport(causes)
         }

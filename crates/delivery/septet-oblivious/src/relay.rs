@@ -192,7 +192,8 @@ impl Relay {
         let error: serde_json::Value = serde_json::from_slice(&body).unwrap_or_default();
         let characters = error["message"].as_str().unwrap_or("no message").chars();
         let message = characters.filter(|character| matches!(character, ' '..='~')).take(MAX_REFUSAL_CHARACTERS);
-        Err(RelayFailure::Refusal { status, message: message.collect() })
+        let is_unreachable = error["code"] == resources::UNREACHABLE_CODE;
+        Err(RelayFailure::Refusal { status, message: message.collect(), is_unreachable })
     }
 }
 
@@ -235,7 +236,7 @@ pub(crate) enum RelayFailure {
     #[error(transparent)]
     Exchange(#[from] ClientError),
     #[error("HTTP status {}: {message}", status.as_u16())]
-    Refusal { status: StatusCode, message: String },
+    Refusal { status: StatusCode, message: String, is_unreachable: bool },
     #[error("it has no certified key that {0} accepts")]
     MissingKey(GatewayId),
     #[error("the response is not the gateway's: {0}")]
@@ -256,6 +257,11 @@ pub(crate) enum AttemptError {
 impl RelayFailure {
     pub fn is_rate_limit(&self) -> bool {
         matches!(self, Self::Refusal { status: StatusCode::TOO_MANY_REQUESTS, .. })
+    }
+
+    /// Returns whether the relay claims that it has no connection to the gateway, without which it also gets no key.
+    pub fn is_gateway_unreachable(&self) -> bool {
+        matches!(self, Self::Refusal { is_unreachable: true, .. } | Self::MissingKey(_))
     }
 
     /// Returns false if an honest relay reports the same of a gateway that is down or hung.

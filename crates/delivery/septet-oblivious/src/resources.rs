@@ -47,3 +47,6 @@ impl Destination {
         }
     }
 }
+
+/// The code of a relay's refusal if it cannot connect to the gateway.
+pub const UNREACHABLE_CODE: &str = "gateway_unreachable";

@@ -90,7 +90,9 @@ impl Upstream {
             send_bounded_request(connection, request, max_size, FORWARDING_TIMEOUT, reserve_body).await
         };
         exchange.await.map_err(|error| {
-            Refusal::new(StatusCode::BAD_GATEWAY, "gateway_unreachable", format!("the gateway fails: {error}"))
+            let code =
+                if matches!(error, ClientError::Connection(_)) { resources::UNREACHABLE_CODE } else { "gateway_error" };
+            Refusal::new(StatusCode::BAD_GATEWAY, code, format!("the gateway fails: {error}"))
         })
     }
 

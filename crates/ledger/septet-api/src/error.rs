@@ -147,6 +147,9 @@ pub enum ClientError {
     /// No connection could be established, so no request was sent.
     #[error("cannot connect: {0}")]
     Connection(String),
+    /// Two relays report that they cannot connect to the server.
+    #[error("unreachable: {0}")]
+    Unreachable(String),
     /// The connection broke or the request timed out. A submitted payment may still commit.
     #[error("no response: {0}")]
     Transport(String),

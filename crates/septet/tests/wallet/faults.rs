@@ -188,10 +188,9 @@ async fn pays_and_receives_with_two_faulty_banks() {
     assert_eq!(payer.run_command(&["pay", &request]).await["balance"]["available"], "3.00");
 }
 
-/// The banks refuse the relays' connections, which the wallet should report before its timeout.
+/// The banks refuse the relays' connections, which the wallet reports before its timeout.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "no result within")]
-async fn known_issue_reports_stopped_banks_before_the_timeout() {
+async fn reports_stopped_banks_before_the_timeout() {
     let mut network = Network::start().await;
     let payer = User::create(&network, 0).await;
     network.cluster.kill_processes(|_| true);

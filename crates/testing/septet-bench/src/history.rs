@@ -105,6 +105,8 @@ pub struct WholePayment {
     pub context_us: Option<u64>,
     /// When `pay` returned.
     pub end_us: Option<u64>,
+    /// When it failed instead.
+    pub failure_us: Option<u64>,
     /// The operation that the payer reported.
     pub sequence: Option<Sequence>,
     /// Whether the payer reported a freeze instead.
@@ -121,6 +123,7 @@ impl WholePayment {
             call_us: None,
             context_us: None,
             end_us: None,
+            failure_us: None,
             sequence: None,
             is_frozen: false,
         }
@@ -369,9 +372,12 @@ impl From<&Result<Sequence, ClientError>> for Response {
             Err(ClientError::Api(error)) if error.code.is_transient() => Self::Refused(error.code.to_string().into()),
             Err(ClientError::Api(error)) => Self::Rejected(error.code.to_string().into()),
             Err(error @ ClientError::InvalidResponse(_)) => Self::Invalid(error.to_string().into()),
-            Err(ClientError::Connection(_) | ClientError::Transport(_) | ClientError::Configuration(_)) => {
-                Self::Disconnected
-            }
+            Err(
+                ClientError::Connection(_)
+                | ClientError::Unreachable(_)
+                | ClientError::Transport(_)
+                | ClientError::Configuration(_),
+            ) => Self::Disconnected,
         }
     }
 }

@@ -2,13 +2,18 @@
 
 use super::{
     Assumptions, Rule,
-    liveness::has_overlap,
     violation::{Violations, require},
 };
-use crate::history::{History, Reception, WalletHistory};
+use crate::history::{History, PayeeKind, Reception, WalletHistory, WholePayment};
 use foldhash::{HashMap, HashSet};
 use septet_crypto::{AccountId, Amount, EscrowPlaintext};
 use septet_ledger::Sequence;
+use std::{ops::Range, time::Duration};
+
+/// The quorum is unknown while a fault is injected, even if it exists before and after. So short a time justifies nothing.
+const MAX_INJECTION_US: u64 = 1_000_000;
+/// The random delays before a payment, and before an absorption that it needs.
+const MAX_DELAYS: Duration = Duration::from_secs(9);
 
 pub struct DeliveryChecker<'a> {
     /// The wallets whose payments and receptions are all recorded.
@@ -83,13 +88,36 @@ impl<'a> DeliveryChecker<'a> {
         for (sequence, receptions) in self.receptions {
             violations.add(Rule::FalseDelivery, format_args!("{sequence} is no payment, but {receptions:?}"));
         }
-        let deadline = assumptions.payment_deadline;
-        for history in histories.iter().filter(|_| assumptions.is_within_capacity) {
-            let quorum_periods = history.list_quorum_periods(true);
-            for payment in history.wallets.payments.iter().filter(|payment| payment.has_failed()) {
-                let interval = payment.start_us..payment.start_us + deadline.as_micros() as u64;
-                require!(violations, !has_overlap(&quorum_periods, &interval, deadline), FailedPayment, "{payment:?}");
+        if assumptions.is_within_capacity {
+            check_completion(histories, assumptions.payment_deadline, violations);
+        }
+    }
+}
+
+/// Checks that each whole payment has succeeded in time, unless a quorum may have been missing meanwhile.
+fn check_completion(histories: &[History], deadline: Duration, violations: &mut Violations) {
+    // Only the first generator knows the faults. All generators start their first phase together.
+    let Some(first) = histories.first() else { return };
+    let quorum_periods = first.list_quorum_periods(true);
+    for history in histories {
+        let has_quorum = |payment: &WholePayment, end_us: u64| {
+            let [start_us, end_us] =
+                [payment.start_us, end_us].map(|time_us| (time_us + first.start_us).saturating_sub(history.start_us));
+            let get_overlap_us =
+                |period: &Range<u64>| end_us.min(period.end).saturating_sub(start_us.max(period.start));
+            let quorum_us: u64 = quorum_periods.iter().map(get_overlap_us).sum();
+            quorum_us > 0 && quorum_us + MAX_INJECTION_US >= end_us - start_us
+        };
+        for payment in &history.wallets.payments {
+            if payment.has_failed() {
+                let end_us = payment.failure_us.unwrap_or(history.end_us).max(payment.start_us + 1);
+                require!(violations, !has_quorum(payment, end_us), FailedPayment, "{payment:?}");
             }
+            // A payroll returns only with its last row, so its rows have no deadline.
+            let due_us = payment.start_us + (deadline + MAX_DELAYS).as_micros() as u64;
+            let is_single = matches!(payment.payee_kind, Some(PayeeKind::Shop | PayeeKind::Person));
+            let is_late = is_single && payment.end_us.is_some_and(|end_us| end_us > due_us);
+            require!(violations, !(is_late && has_quorum(payment, due_us)), LatePayment, "{payment:?}");
         }
     }
 }

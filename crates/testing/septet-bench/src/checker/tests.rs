@@ -479,6 +479,32 @@ fn detects_violations_of_p6() {
     }
 }
 
+/// The payment starts at 0 s with a deadline of 5 s, and the quorum is unknown for `gap_ms` from 1 s on.
+#[test]
+fn detects_a_failed_or_late_whole_payment_across_the_injection_of_a_fault() {
+    for (payee_kind, has_failed, end_s, gap_ms, expected) in [
+        (PayeeKind::Employee, true, 8, 20, &[Rule::FailedPayment][..]),
+        (PayeeKind::Employee, true, 8, 3_000, &[]),
+        (PayeeKind::Shop, false, 15, 20, &[Rule::LatePayment]),
+        (PayeeKind::Shop, false, 15, 3_000, &[]),
+        (PayeeKind::Shop, false, 13, 20, &[]),
+        (PayeeKind::Employee, false, 15, 20, &[]),
+    ] {
+        assert_breaks(expected, |run| {
+            (run.is_within_capacity, run.deadline_s, run.history.end_us) = (true, Some(5), 20 * SECOND_US);
+            let changes = [(0, Some(true)), (SECOND_US, None), (SECOND_US + gap_ms * 1_000, Some(true))];
+            run.history.quorum_changes =
+                changes.map(|(time_us, has_quorum)| QuorumChange { time_us, has_quorum }).into();
+            let (payments, end_us) = (&mut run.history.wallets.payments, Some(end_s * SECOND_US));
+            let payment = WholePayment { payee_kind: Some(payee_kind), ..payments[0] };
+            match has_failed {
+                true => payments.push(WholePayment { sequence: None, failure_us: end_us, ..payment }),
+                false => payments[0] = WholePayment { end_us, ..payment },
+            }
+        });
+    }
+}
+
 #[test]
 fn detects_a_payment_that_differs_from_its_instruction() {
     assert_delivery_breaks(&[Rule::WrongPayment], |wallets| wallets.payments.clear());

@@ -64,6 +64,7 @@ pub enum Rule {
     RepeatedDelivery,
     FalseDelivery,
     FailedPayment,
+    LatePayment,
     WrongPayment,
     InvalidProofAccepted,
     RetiredCircuitAccepted,
@@ -88,7 +89,7 @@ impl Rule {
             WrongRejection | StaleAnswer | UnsettledPayment | ProcessExit | WalletFailure | Stall | UnfinishedOrder
             | CommitWithoutQuorum => Promise::P4,
             PlaintextOnLedger | RepeatedEphemeralKey | RepeatedTracingTag | TooFewDealers => Promise::P5,
-            UndeliveredPayment | RepeatedDelivery | FalseDelivery | FailedPayment => Promise::P6,
+            UndeliveredPayment | RepeatedDelivery | FalseDelivery | FailedPayment | LatePayment => Promise::P6,
             WrongPayment
             | InvalidProofAccepted
             | RetiredCircuitAccepted

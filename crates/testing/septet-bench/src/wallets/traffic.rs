@@ -140,7 +140,11 @@ impl Population {
                 (_, person) => self.create_instruction(person, amount),
             };
             record.call_us = Some(self.recorder.read_time_us());
-            payer.wallet.pay(instruction).await
+            if instruction.get_request().is_some() {
+                return payer.wallet.pay(instruction).await;
+            }
+            let paid = payer.wallet.pay_unnamed(instruction).await?;
+            payer.wallet.acknowledge_payment(paid.payment.id).await.map(|()| paid)
         };
         match pay.await {
             Ok(paid) => {
@@ -149,7 +153,10 @@ impl Population {
                     (Some(paid.payment.reference.sequence), Some(self.recorder.read_time_us()));
                 payer.finish_payments().await;
             }
-            Err(error) => record.is_frozen = self.record_error("pay", &error),
+            Err(error) => {
+                record.failure_us = Some(self.recorder.read_time_us());
+                record.is_frozen = self.record_error("pay", &error);
+            }
         }
         self.recorder.history.lock().payments.push(record);
         self.idle_persons.return_wallet(payer_index);
@@ -166,6 +173,7 @@ impl Population {
             call_us,
             sequence: paid.as_ref().map(|paid| paid.payment.reference.sequence),
             end_us: paid.is_some().then_some(end_us),
+            failure_us: paid.is_none().then_some(end_us),
             is_frozen: is_frozen && paid.is_none(),
             ..self.create_record(employer, (PayeeKind::Employee, payee), amount, start_us)
         });

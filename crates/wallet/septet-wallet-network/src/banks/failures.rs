@@ -31,11 +31,12 @@ impl Failures {
     }
 
     pub fn record_result(&mut self, bank: BankId, error: Option<&ClientError>) {
-        if !matches!(error, Some(ClientError::Connection(_) | ClientError::Transport(_))) {
+        let is_refused = matches!(error, Some(ClientError::Connection(_) | ClientError::Unreachable(_)));
+        if !is_refused && !matches!(error, Some(ClientError::Transport(_))) {
             self.silent_banks.remove(&bank);
         }
         let bank_failures = &mut self.connection_failures[bank.to_index()];
-        *bank_failures = matches!(error, Some(ClientError::Connection(_))).then(|| {
+        *bank_failures = is_refused.then(|| {
             let (count, start) = bank_failures.map_or((0, Instant::now()), |previous| (previous.count, previous.start));
             ConnectionFailures { count: count + 1, duration: start.elapsed(), start }
         });
