@@ -33,11 +33,9 @@ The search fixes its end before it lists the tags, so one cursor serves all requ
 
 ## Refunds
 
-The ledger enforces only the first key of an id, which is the request's in an ordinary payment. Two copies in different subaccounts could then pay one refund to two requests. A refund
-therefore has its name as the first key and the request as the second, and wallets match a key in either half. Two such copies can still pay one request under two names, each within its sale's limit.
+A refund is an ordinary named payment, of which [the ledger enforces both keys](wallet-copies.md). At first it enforced only one, and a refund exchanged the two so that this was its name.
 
-The limit counts the refunds that the feed has reported, after the first sync. The first design also spent all flagged notes at each start, so that no payment of a lost copy could commit later.
-The equivalent is one operation in each of 64 subaccounts, which we left out. A refund that a lost copy had submitted, and that commits after the new copy's first sync, counts only once the new copy finds it.
+The limit counts the refunds that the feed has reported. A refund that a lost copy had submitted could commit after that check, so the shop first [revokes](wallet-copies.md#the-payments-of-a-lost-copy) such payments.
 
 Sweeps have their own threads, at a lower priority. In one queue with them, a refund's proof waited behind up to 64 sweeps.
 

@@ -80,8 +80,8 @@ The wallet promises that neither a request nor a name is paid twice, but an oper
 | The caller key, if there is a name | A request that was paid under a name | Every payment of a request, including a person's at a till |
 | **The request key** | A name that was paid with another request | Only named ones |
 
-The state record keeps the first wallet's 16-byte id unchanged, so imported ids need no conversion. The scan is needed only where an old copy can avoid a conflict, which is when the account uses several
-subaccounts. It runs once for each process. The record has no free byte for a refund's group, so the group replaces half of the salt, as it did in the first circuit. Only the attempts of one group then have as few as 64 distinct bits.
+[The ledger now compares both keys](wallet-copies.md), which has replaced that scan. The state record keeps the first wallet's 16-byte id unchanged, so imported ids need no conversion.
+The record has no free byte for a refund's group, so the group replaces half of the salt, as it did in the first circuit. Only the attempts of one group then have as few as 64 distinct bits.
 
 ## Requests
 
@@ -141,10 +141,6 @@ The real executor has no holds and cannot lose blocks, so it does not replace th
 
 ## Not done
 
-- **Two copies that run at once in several subaccounts** can pay one name with two requests. So can an old copy, while a newer one's submission is still on its way.
-- **An alias protects a restore only once its operation has committed.** The payment is reported before that.
-- **An old copy does not know what a newer one has submitted.** It can repeat such a nullifier in another payment, which links the two. It can also report a failure while that submission is valid. Neither pays a request twice.
 - **A false notice makes its reader ask a bank**, so a bank that writes one learns within seconds when that account reads its mailbox.
-- **A restart that loses a cancellation** lets the cancelled attempt commit after all.
 - **Burns**, which no order makes possible yet.
 - **The index, the requests and the undo records are never pruned.**

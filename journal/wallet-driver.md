@@ -22,7 +22,7 @@ no request or timer is outstanding, so an idle wallet costs only memory.
 
 - **A command is a closure that runs inside the step.** Mailbox cursors, the importer's state and the core's records thus change in one transaction.
 - **The feed is written in that transaction too.** A cursor holds a random value of its last event. A consumer whose cursor comes from another copy reads from the start instead of skipping events.
-- **The core retries without end, and callers do not.** A caller gives up at the first request that fails after the network's own timeout, or at the ninth refusal in a row. A payment first reads
+- **The core retries without end, and callers do not.** A caller gives up at the first request that fails after the network's own timeout, or after eight refusals for each running attempt without a commit. A payment first reads
   the ledger's context, so that an unreachable ledger gives `unavailable` and leaves nothing pending.
 - **The core takes no step until a command needs the network.** Otherwise `request` would resume a pending payment.
 
@@ -37,7 +37,7 @@ The search asks banks for the next state of all 64 subaccounts, and costs about 
 | **Also search if the records are not the file that the last process closed** | Chosen. The lock file keeps their inode number and change time, which no copy reproduces |
 
 A sync also searches if the ledger has gained at most 4,096 outputs, and a restore, a batch, a shop's start and `sync --full` always do. Two cases remain: a rollback of the whole file system, and a return
-to a directory after another copy has paid without a later sync. The balance is then too high until the next payment, whose state the banks refuse as spent.
+to a directory after another copy has paid without a later sync. The balance was then too high until the next payment, so [every sync now searches](wallet-copies.md#every-sync-scans).
 
 ## Where the time goes
 

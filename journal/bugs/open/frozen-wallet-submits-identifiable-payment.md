@@ -34,5 +34,5 @@ would not help a withdrawal, whose amount and paying bank are public, or the pay
 whose freeze ends within the hour. We did not build that, because it needs two pending payments with the same notes.
 `known_issue_exposed_nullifier_is_not_paid_after_an_unfreeze` shows it.
 
-The wallet of account states has lost one part of the fix. It delays withdrawals only if a witness has shown its account frozen, and it requests no changes of the freeze list while the root is the same. It therefore misses a freeze that begins and ends
-between two commands. A fix must request the changes for an expired attempt, and pass the result to the core. `known_issue_withdrawal_waits_after_an_unseen_freeze` shows it.
+The wallet of account states had lost one part of the fix, and missed a freeze that began and ended between two commands. An attempt now stores the version of the freeze list, and when it has expired the wallet asks the banks for the changes since.
+If they no longer have all of them, it assumes a freeze. `refuses_a_withdrawal_after_an_unseen_freeze` is the test.

@@ -79,6 +79,19 @@ pub enum StateSource {
     NewSubaccount(Subaccount, ProvenState),
 }
 
+impl SpentNote {
+    /// Returns a dummy input of the account circuits. The ledger accepts its nullifier once, like that of a real note.
+    pub fn create_account_dummy(owner: AccountId, blinding: FieldElement) -> Self {
+        let note = Note { owner, amount: Amount::ZERO, is_registered: false, blinding };
+        Self { note, path: NotePath::create_dummy(Domain::NoteNode, note.commit().0, DUMMY_POSITION) }
+    }
+
+    /// Returns whether this is a result of [`Self::create_account_dummy`].
+    pub fn is_account_dummy(&self) -> bool {
+        self.path.position == DUMMY_POSITION
+    }
+}
+
 /// The private inputs of a transition.
 #[derive(Clone)]
 pub struct TransitionWitness<const NOTE_COUNT: usize> {
@@ -135,8 +148,7 @@ impl<const NOTE_COUNT: usize> TransitionWitness<NOTE_COUNT> {
         std::array::from_fn(|index| {
             self.notes[index].clone().unwrap_or_else(|| {
                 let blinding = (state_nullifier.0.to_scalar() + Scalar::from(index as u64)).into();
-                let note = Note { owner, amount: Amount::ZERO, is_registered: false, blinding };
-                SpentNote { note, path: NotePath::create_dummy(Domain::NoteNode, note.commit().0, DUMMY_POSITION) }
+                SpentNote::create_account_dummy(owner, blinding)
             })
         })
     }

@@ -144,12 +144,11 @@ async fn known_issue_exposed_nullifier_is_not_paid_after_an_unfreeze() {
     );
 }
 
-/// The lift has restored the freeze root, so the wallet does not learn that it was frozen.
+/// The lift has restored the freeze root, so only the changes of the freeze list show that the account was frozen.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the withdrawal follows an attributable operation")]
-async fn known_issue_withdrawal_waits_after_an_unseen_freeze() {
+async fn refuses_a_withdrawal_after_an_unseen_freeze() {
     let (network, user, _, order_id) = expire_attempt(false).await;
     lift_freeze(&network, order_id).await;
     check_expiry_report(&user).await;
-    assert!(user.try_command(&WITHDRAW).await.is_err(), "the withdrawal follows an attributable operation");
+    assert_eq!(user.get_error_code(&WITHDRAW).await, "linkable_withdrawal");
 }

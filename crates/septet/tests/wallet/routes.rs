@@ -140,3 +140,17 @@ async fn restores_payments_in_both_directions_without_hosts() {
     shared.download_proving_key(&hash, &mut partial_key, |_, _| {}).await.unwrap();
     assert_eq!(ProvingKey::hash_bytes(&partial_key), hash);
 }
+
+/// The other copy stores no snapshot after its payment, and the ledger then gains many outputs.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn finds_the_payment_of_another_copy_without_any_sign_of_it() {
+    let network = Network::start().await;
+    let wallet = create_wallet(&network, 1, Options::default()).await;
+    let copy = open_wallet(&network, 1, Options::default()).await;
+    copy.update_balance(SyncOptions::default()).await.unwrap();
+    copy.pay(crate::sessions::create_withdrawal(100)).await.unwrap();
+    network.commit_outputs(&[None; 2_100]).await;
+    network.wait_for_anchor().await;
+    wallet.update_balance(SyncOptions::default()).await.unwrap();
+    assert_eq!(wallet.get_status().available, 9_900);
+}

@@ -6,15 +6,17 @@ use crate::notes::Notes;
 use crate::notices::Notices;
 use crate::payments::{Call, Payments};
 use crate::records::{FORMAT_VERSION, WorkingValue};
+use crate::revocation::OtherAttempts;
 use crate::scan::{Poll, Scanner};
 use crate::step::Step;
 use crate::{
     Answer, Change, Event, Failure, Input, Instruction, Keys, Output, PaymentGroup, PaymentId, PaymentRequest,
     RecordReader, Request, RequestId, SentPayment, StorageError, attempts, get_ledger_prefix, import, notices,
-    paid_ids, planner, receiving, rollback, scan, settlement, snapshot,
+    paid_ids, planner, receiving, revocation, rollback, scan, settlement, snapshot,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, EscrowPoint, LedgerId, Nullifier, Subaccount, TracingSecret, encoding::decode_versioned};
+use septet_proof::SpentNote;
 use std::collections::BTreeSet;
 
 /// The values of a ledger that never change.
@@ -65,6 +67,8 @@ pub struct Balance {
     pub job_count: usize,
     /// Whether the wallet lacks some of the account's operations, so that `total` may be wrong.
     pub is_restoring: bool,
+    /// Whether the wallet is still consuming the states for which a lost copy may have submitted a payment.
+    pub is_revoking: bool,
     /// Whether messages were lost or dropped in a flood, so that only a scan of all outputs may find some payments.
     pub may_lack_payments: bool,
 }
@@ -79,6 +83,16 @@ impl Identity {
     pub fn derive_state_nullifier(&self, subaccount: Subaccount, counter: u64) -> Nullifier {
         let Keys { spending_key, address, .. } = &self.keys;
         spending_key.derive_state_nullifier(address.account_id, subaccount, counter, &self.ledger.escrow_key)
+    }
+
+    pub fn derive_id_nullifier(&self, id: septet_crypto::PaymentId) -> Nullifier {
+        self.keys.spending_key.derive_id_nullifier(self.keys.address.account_id, id.into(), &self.ledger.escrow_key)
+    }
+
+    /// Returns the dummy note whose nullifier depends only on the caller key of `id`, so that the ledger accepts it once.
+    pub fn create_name_note(&self, id: PaymentId) -> SpentNote {
+        let name = septet_crypto::PaymentId(PaymentId::from_keys([0; 8], id.get_caller_key()).0);
+        SpentNote::create_account_dummy(self.keys.address.account_id, self.derive_id_nullifier(name).0)
     }
 }
 
@@ -95,9 +109,10 @@ pub(crate) struct Progress {
     pub access_time_ms: u64,
     /// The number of the last restart of the ledger that the wallet has applied.
     pub restart_count: u32,
-    /// The account may use subaccounts other than 0. An own operation in subaccount 0 sets this, so a copy without it
-    /// conflicts there with every copy that has it.
+    /// The account may use subaccounts other than 0. The record of an operation in subaccount 0 announces this, so a copy
+    /// without it conflicts there with every copy that has it.
     pub is_parallel: bool,
+    pub other_attempts: OtherAttempts,
     pub may_lack_payments: bool,
     /// The block time until which an imported attempt of the first circuit can commit.
     pub first_circuit_expiry_ms: u64,
@@ -214,7 +229,7 @@ impl Account {
                 WorkingValue::Job(job) => account.jobs.load_job(job),
                 WorkingValue::Notice(notice) => account.notices.load_notice(notice),
                 WorkingValue::Unacknowledged(id, terms) => account.payments.load_unacknowledged(id, terms),
-                WorkingValue::UnrecordedAlias(alias) => _ = account.payments.unrecorded_aliases.insert(alias),
+                WorkingValue::UnrecordedAlias(alias) => account.payments.load_unrecorded_alias(alias),
             }
         }
         for (subaccount, attempt) in account.chains.list_attempts() {
@@ -240,8 +255,9 @@ impl Account {
             note_count: self.notes.count_notes(),
             unlocated_count: self.jobs.count_unlocated_outputs(),
             unread_output_count: self.jobs.count_unread_outputs(),
-            job_count: self.jobs.count_jobs() + self.payments.unrecorded_aliases.len(),
+            job_count: self.jobs.count_jobs() + self.payments.list_unrecorded_aliases().len(),
             may_lack_payments: self.progress.may_lack_payments,
+            is_revoking: matches!(self.progress.other_attempts, OtherAttempts::ToRevoke | OtherAttempts::Revoking),
             is_restoring: self.progress.is_behind || !self.progress.is_imported,
         }
     }
@@ -327,14 +343,8 @@ impl Account {
         for input in inputs {
             self.apply_input(&mut step, input);
         }
-        // The ledger compares only request keys, so an old copy that cannot conflict in subaccount 0 must look for names.
-        if self.progress.is_parallel
-            && !self.scanner.has_scanned
-            && !self.progress.is_behind
-            && self.payments.has_named_payment()
-        {
-            self.progress.is_behind = true;
-        }
+        self.payments.resume_alias_calls(&mut step);
+        revocation::finish_revocation(&mut self);
         planner::plan_attempts(&mut self, &mut step);
         attempts::start_due_requests(&mut self, &mut step);
         scan::start_due_scan(&mut self, &mut step);
@@ -392,6 +402,8 @@ impl Account {
                 }
             }
             Input::Sync => self.scanner.request_scan(),
+            Input::RecordCopy => revocation::record_copy(self),
+            Input::RevokeAttempts => revocation::request_revocation(self),
             Input::Import(history) => import::import_history(self, step, *history),
             Input::WatchRequest(request) => receiving::store_request(step, &request),
             Input::Receive(delivery) => receiving::credit_delivery(self, step, &delivery, None),

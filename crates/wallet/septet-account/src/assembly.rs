@@ -61,6 +61,9 @@ pub(crate) struct Draft<'a> {
     /// The subaccount's latest state, or any state of the account if it has none. An opening has no source.
     pub source: Option<AccountState>,
     pub notes: Vec<Note>,
+    /// The id whose caller key the operation spends, in the input that would otherwise absorb a note.
+    pub name: Option<PaymentId>,
+    pub is_parallel: bool,
     pub purpose: Purpose<'a>,
     pub entropy: [u8; 32],
 }
@@ -94,7 +97,8 @@ pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &W
     let encrypt_record = |state: &AccountState, commitment: &NoteCommitment| {
         let (id, kind, memo) = describe_purpose(&draft.purpose);
         let AccountState { subaccount, counter, index, .. } = *state;
-        StateRecord { salt, subaccount, counter, index, id, kind, memo }.encrypt(keys, commitment)
+        StateRecord { salt, chain: (subaccount, draft.is_parallel), counter, index, id, kind, memo }
+            .encrypt(keys, commitment)
     };
 
     if is_sweep {
@@ -226,7 +230,8 @@ fn build_transition<const NOTE_COUNT: usize>(
             }
         }
     };
-    let mut notes = draft.notes.iter().zip(note_paths).map(|(&note, path)| SpentNote { note, path: path.clone() });
+    let notes = draft.notes.iter().zip(note_paths).map(|(&note, path)| SpentNote { note, path: path.clone() });
+    let mut notes = notes.chain(draft.name.map(|id| identity.create_name_note(id)));
     Some(TransitionWitness {
         spending_key: identity.keys.spending_key.clone(),
         home_bank: identity.keys.home_bank,

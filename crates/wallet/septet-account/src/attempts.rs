@@ -6,7 +6,7 @@ use crate::PaymentId;
 use crate::assembly::{Assembly, Draft, Purpose, assemble_operation};
 use crate::chains::{Action, Attempt, Head, Phase, Proving, list_subaccounts};
 use crate::step::{MAX_RETRY_DELAY_MS, Step};
-use crate::{Account, Answer, Failure, OperationBody, Request, RequestId, Witness};
+use crate::{Account, Answer, Failure, Request, RequestId, Witness};
 use crate::{Instruction, Recipient, settlement::MAX_WITHDRAWAL_DELAY_MS};
 use septet_crypto::{FreezeWitness, Note, Nullifier, Subaccount};
 
@@ -110,11 +110,24 @@ pub(crate) fn advance_attempt(
     match (std::mem::take(&mut attempt.phase), answer) {
         (Phase::Checking(_), Answer::Operations { time_ms, .. }) if !is_behind => {
             let is_expired = attempt.submissions.as_ref().is_some_and(|submissions| time_ms > submissions.expiry_ms);
+            let unchecked = attempt.submissions.as_ref().filter(|other| is_expired && !other.is_attributable);
+            if let Some(since_version) = unchecked.and_then(|submissions| submissions.freeze_version) {
+                let request = account.request_ids.add_request(step, Request::FindFreeze { since_version });
+                get_attempt(account, subaccount).phase = Phase::Checking(request);
+                return;
+            }
             if let Some(id) = attempt.payment.filter(|_| is_expired) {
                 account.payments.fail_payment(step, id, Failure::AnchorExpired);
                 detach_payment(account, step, subaccount);
             }
             request_witness(account, step, subaccount);
+        }
+        // A freeze can have begun and ended while the wallet fetched no witness.
+        (Phase::Checking(_), Answer::Freeze { was_frozen }) => {
+            if let Some(submissions) = &mut attempt.submissions {
+                (submissions.is_attributable, submissions.freeze_version) = (was_frozen, None);
+            }
+            account.chains.save_chain(step, subaccount);
         }
         (Phase::Fetching { source, .. }, Answer::Witness(witness)) => {
             if check_witness(account, step, subaccount, &witness) {
@@ -143,15 +156,25 @@ fn delay_attempt(account: &mut Account, step: &mut Step, subaccount: Subaccount)
     attempt.phase = Phase::Waiting { due_time_ms: step.schedule_retry(&mut attempt.failure_count, MAX_RETRY_DELAY_MS) };
 }
 
+/// Returns the id whose caller key the attempt spends. An attempt with a note has no input left for that.
+fn get_name(account: &Account, attempt: &Attempt) -> Option<PaymentId> {
+    match attempt.action {
+        Action::RecordAlias(alias) => Some(alias),
+        Action::Pay => attempt.payment.filter(|&id| attempt.positions.is_empty() && account.payments.is_named(id)),
+        _ => None,
+    }
+}
+
 fn request_check(account: &mut Account, step: &mut Step, subaccount: Subaccount) {
     let (identity, chain) = (&account.identity, &account.chains[subaccount]);
     let attempt = chain.attempt.as_ref().expect("the subaccount has an attempt");
     let mut nullifiers = vec![identity.derive_state_nullifier(subaccount, chain.get_counter())];
     nullifiers.extend(attempt.positions.iter().map(|&position| derive_note_nullifier(account, position)));
-    nullifiers.extend(attempt.payment.map(|id| {
-        let (keys, escrow_key) = (&identity.keys, &identity.ledger.escrow_key);
-        keys.spending_key.derive_id_nullifier(keys.address.account_id, id.to_ledger_id().into(), escrow_key)
-    }));
+    nullifiers.extend(attempt.payment.map(|id| identity.derive_id_nullifier(id.to_ledger_id())));
+    let name_note = get_name(account, attempt).map(|id| identity.create_name_note(id));
+    nullifiers.extend(
+        name_note.map(|input| identity.keys.spending_key.derive_nullifier(&input.note.commit(), input.path.position)),
+    );
     let request = account.request_ids.add_request(step, Request::FindSubmitted(nullifiers));
     get_attempt(account, subaccount).phase = Phase::Checking(request);
 }
@@ -185,6 +208,7 @@ fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount,
             delay_attempt(account, step, subaccount);
         }
         account.payments.fail_waiting_payments(step, Failure::Frozen);
+        account.payments.answer_alias_calls(step);
         return false;
     };
     account.floor = if let FreezeWitness::Hold(hold) = freeze_witness { Some(hold.floor) } else { None };
@@ -251,33 +275,36 @@ fn request_proof(
         }
     };
     let notes = attempt.positions.iter().map(|&position| get_note(account, position)).collect();
-    let draft =
-        Draft { subaccount, source: source.map(|head| head.state), notes, purpose, entropy: step.generate_bytes() };
+    let draft = Draft {
+        subaccount,
+        source: source.map(|head| head.state),
+        notes,
+        name: get_name(account, attempt),
+        is_parallel: account.progress.is_parallel || account.settings.subaccount_count > 1,
+        purpose,
+        entropy: step.generate_bytes(),
+    };
     let Some(Assembly { body, task, notice }) = assemble_operation(&account.identity, &draft, witness) else {
         return delay_attempt(account, step, subaccount);
     };
-    if notice.is_some() {
-        record_submission(account, step, subaccount, &body, witness.anchor_expiry_ms);
-    }
+    let (anchor_expiry_ms, freeze_version) = (witness.anchor_expiry_ms, witness.freeze_version);
     let proof_request = account.request_ids.add_request(step, Request::Prove(task));
     let notice_request =
         notice.map(|notice| account.request_ids.add_request(step, Request::StoreNotice(notice.into())));
-    let proving =
-        Proving { body, anchor_expiry_ms: witness.anchor_expiry_ms, proof_request, proof: None, notice_request };
+    let proving = Proving { body, anchor_expiry_ms, freeze_version, proof_request, proof: None, notice_request };
+    if notice_request.is_some() {
+        record_submission(account, step, subaccount, &proving);
+    }
     get_attempt(account, subaccount).phase = Phase::Proving(proving.into());
 }
 
-/// Saves the attempt with `body` among its submissions, unless that has happened.
-fn record_submission(
-    account: &mut Account,
-    step: &mut Step,
-    subaccount: Subaccount,
-    body: &OperationBody,
-    expiry_ms: u64,
-) {
+/// Saves the attempt with the body of `proving` among its submissions, unless that has happened.
+fn record_submission(account: &mut Account, step: &mut Step, subaccount: Subaccount, proving: &Proving) {
+    let Proving { ref body, anchor_expiry_ms, freeze_version, .. } = *proving;
     let submissions = get_attempt(account, subaccount).submissions.get_or_insert_default();
     if submissions.state_commitments.first() != Some(&body.get_state_commitment()) {
-        submissions.expiry_ms = submissions.expiry_ms.max(expiry_ms);
+        submissions.expiry_ms = submissions.expiry_ms.max(anchor_expiry_ms);
+        submissions.freeze_version = submissions.freeze_version.or(freeze_version);
         submissions.state_commitments.insert(0, body.get_state_commitment());
         submissions.state_commitments.truncate(MAX_REMEMBERED_SUBMISSIONS);
         account.chains.save_chain(step, subaccount);
@@ -290,7 +317,7 @@ fn submit_when_ready(account: &mut Account, step: &mut Step, subaccount: Subacco
         get_attempt(account, subaccount).phase = Phase::Proving(proving);
         return;
     };
-    record_submission(account, step, subaccount, &proving.body, proving.anchor_expiry_ms);
+    record_submission(account, step, subaccount, &proving);
     let request = account.request_ids.add_request(step, Request::Submit(proving.body, proof));
     get_attempt(account, subaccount).phase = Phase::Submitting(request);
 }

@@ -221,7 +221,7 @@ fn set_id(row: &mut Instruction, id: PaymentId) {
 
 /// Gives each row with a bare address a request key that depends on its terms, and not on the file's other rows.
 ///
-/// The ledger compares only request keys, and a lost copy's attempt can commit after this copy has renumbered the rows.
+/// A lost copy's attempt can commit after this copy has renumbered the rows.
 fn assign_request_keys(batch_name: &str, rows: &mut [Instruction]) {
     let mut row_counts = HashMap::<_, u32>::new();
     for row in rows.iter_mut().filter(|row| row.get_request().is_none()) {

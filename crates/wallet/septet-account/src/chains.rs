@@ -60,6 +60,7 @@ impl Default for Phase {
 pub(crate) struct Proving {
     pub body: OperationBody,
     pub anchor_expiry_ms: u64,
+    pub freeze_version: Option<u64>,
     pub proof_request: RequestId,
     pub proof: Option<Proof>,
     pub notice_request: Option<RequestId>,
@@ -74,6 +75,8 @@ pub(crate) struct Submissions {
     pub state_commitments: Vec<NoteCommitment>,
     /// A freeze has interrupted them, so banks can attribute them to one of the newly frozen accounts.
     pub is_attributable: bool,
+    /// The version of the freeze list in the first of them, until the wallet has read the changes since.
+    pub freeze_version: Option<u64>,
 }
 
 /// The work that is to consume a state. From its first submission until that state is spent, it is saved, gains no note,
@@ -107,13 +110,17 @@ impl Attempt {
 pub(crate) struct Chain {
     pub head: Option<Head>,
     pub attempt: Option<Attempt>,
-    /// Lost blocks had the nullifiers of the states with a lower counter, so those states must pay nothing.
+    /// The states with a lower counter must pay nothing. Lost blocks had their nullifiers, or a lost copy may have used them.
     pub exposed_state_count: u64,
 }
 
 impl Chain {
     pub fn get_balance(&self) -> u128 {
         self.head.map_or(0, |head| head.state.balance.into())
+    }
+
+    pub fn is_exposed(&self) -> bool {
+        self.get_counter() < self.exposed_state_count
     }
 
     pub fn get_counter(&self) -> u64 {

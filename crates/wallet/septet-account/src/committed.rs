@@ -38,6 +38,7 @@ pub struct CommittedOperation {
 /// What one of the account's own operations did.
 pub(crate) struct Effects {
     pub state: AccountState,
+    pub is_parallel: bool,
     pub absorbed_positions: Vec<u64>,
     pub payment: Option<SentPayment>,
     pub alias: Option<PaymentId>,
@@ -74,9 +75,10 @@ fn decrypt_transition<const NOTE_COUNT: usize, const ELEMENT_COUNT: usize>(
     let account = keys.address.account_id;
     let tracing_key = tracing_secret.derive_tracing_key(account, header.month, month_key);
     let balance_point = keys.derive_state_randomness(&record.salt).derive_shared_point(month_key.get_public_key());
+    let (subaccount, is_parallel) = record.chain;
     let state = AccountState {
         account,
-        subaccount: record.subaccount,
+        subaccount,
         balance: tracing_key.decrypt_balance(&balance_point, transition.balance_ciphertext).ok()?,
         counter: record.counter,
         month: header.month,
@@ -86,7 +88,7 @@ fn decrypt_transition<const NOTE_COUNT: usize, const ELEMENT_COUNT: usize>(
     let positions: [Option<u64>; NOTE_COUNT] =
         tracing_key.decrypt_positions(&transition.ephemeral_key, &transition.position_ciphertext).ok()?;
     let absorbed_positions = positions.into_iter().flatten().collect();
-    let effects = Effects { state, absorbed_positions, payment: None, alias: None, own_output: None };
+    let effects = Effects { state, is_parallel, absorbed_positions, payment: None, alias: None, own_output: None };
     (state.commit(tracing_secret) == transition.state_commitment).then_some((record, effects))
 }
 

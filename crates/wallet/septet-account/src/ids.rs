@@ -10,7 +10,7 @@ use std::ops::RangeInclusive;
 /// It consists of two keys. The request key identifies the paid request, and the caller key the caller's name for the
 /// payment. A payment that has only one of those takes both keys from it. An id is paid if either key is.
 ///
-/// The ledger compares only the first key. A shop therefore exchanges the two in a refund, and a key counts in either half.
+/// The ledger compares the request key by the id nullifier, and the caller key by the nullifier of a dummy note.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct PaymentId(pub [u8; 16]);
 

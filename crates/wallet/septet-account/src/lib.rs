@@ -32,6 +32,7 @@ mod receiving;
 mod records;
 mod request;
 mod request_tag;
+mod revocation;
 mod rollback;
 mod scan;
 mod settlement;

@@ -32,6 +32,10 @@ pub enum Input {
     Cancel(PaymentId),
     /// Looks for the operations of other copies of the wallet, and ends in [`Event::Synced`].
     Sync,
+    /// The records may be an old copy, whose successor has submitted payments that can still commit.
+    RecordCopy,
+    /// Makes sure that no such payment commits any more. That is done once [`crate::Balance::is_revoking`] is false.
+    RevokeAttempts,
     /// Adds what a wallet of the first circuit knows. It may precede [`Self::Open`].
     Import(Box<FirstCircuitHistory>),
     /// Stores a request of [`crate::Keys::create_request`], so that payers of earlier versions can pay it too.
@@ -114,6 +118,8 @@ pub enum Request {
     LocateOutput { sequence: Sequence, receipt: Vec<u8>, excluded_positions: Vec<u64> },
     /// Asks for the [`Answer::Spends`] of the nullifiers in notices. The driver must use private reads.
     FindNotices(Vec<Nullifier>),
+    /// Asks for an [`Answer::Freeze`] about the changes of the freeze list after this [`Witness::freeze_version`].
+    FindFreeze { since_version: u64 },
     /// Asks for the [`Answer::FirstCircuit`] history, as of a checkpoint that is later than this request.
     ImportFirstCircuit,
 }
@@ -139,6 +145,8 @@ pub enum Answer {
     FirstCircuit(Box<FirstCircuitHistory>),
     /// The last output of each operation that spent one of the nullifiers. `time_ms` is as in [`Self::Operations`].
     Spends { outputs: Vec<(Nullifier, Delivery)>, time_ms: u64 },
+    /// Whether the changes of the freeze list have frozen the account, or are too many to tell.
+    Freeze { was_frozen: bool },
     /// The ledger has no such output, because a restart has lost it or every candidate is excluded.
     Absent,
     /// The request has no result, and may or may not have taken effect.
@@ -162,6 +170,8 @@ pub struct Witness {
     pub paths: Vec<NotePath>,
     /// The account's leaf in the freeze tree, or `None` if it is frozen. A sweep and an opening ignore it.
     pub freeze_witness: Option<FreezeWitness>,
+    /// The version of the freeze list that has this leaf, unless the witness is for a sweep.
+    pub freeze_version: Option<u64>,
     /// The banks' current result keys. A withdrawal encrypts its claim to that of its paying bank.
     pub result_keys: [ResultPublicKey; BANK_COUNT],
 }
@@ -183,7 +193,7 @@ pub struct Notice {
     pub memo: Memo,
 }
 
-/// Why a payment has ended unpaid. No attempt of this copy can still commit, and its id can be used again.
+/// Why a payment has ended unpaid. No attempt of this or a lost copy can still commit, and its id can be used again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
 pub enum Failure {
     #[error("the balance above any hold does not cover the payments")]

@@ -12,14 +12,17 @@ pub(crate) fn find_by_request_key(step: &mut Step, request_key: Key) -> Option<S
     step.read_index(IndexKey::RequestKey(request_key))
 }
 
-/// Returns the payment that has the request key of `id`, or else its caller key, as either of its own keys.
+/// Returns the payment that has the request key of `id`, or else its caller key.
 pub(crate) fn find_payment(step: &mut Step, id: PaymentId) -> Option<SentPayment> {
-    id.to_keys().into_iter().find_map(|key| {
-        find_by_request_key(step, key).or_else(|| {
-            let request_keys: Vec<Key> = step.read_list(IndexKey::CallerKey(key));
-            request_keys.into_iter().find_map(|request_key| find_by_request_key(step, request_key))
-        })
+    find_by_request_key(step, id.get_request_key()).or_else(|| {
+        let request_keys: Vec<Key> = step.read_list(IndexKey::CallerKey(id.get_caller_key()));
+        request_keys.into_iter().find_map(|request_key| find_by_request_key(step, request_key))
     })
+}
+
+/// Returns whether a payment or an alias has `caller_key`.
+pub(crate) fn has_caller_key(step: &mut Step, caller_key: Key) -> bool {
+    step.read_index::<Vec<Key>>(IndexKey::CallerKey(caller_key)).is_some()
 }
 
 pub(crate) fn list_aliases(step: &mut Step, request_key: Key) -> Vec<PaymentId> {

@@ -21,7 +21,7 @@ pub(crate) struct Call {
     pub instruction: Instruction,
     /// The id under which the caller expects the result. It differs in the repetition of an unnamed payment.
     result_id: PaymentId,
-    /// Whether the caller has given the payment a name, which the ledger does not compare if there is also a request.
+    /// Whether the caller has given the payment a name, so that the ledger must compare its caller key too.
     is_named: bool,
     /// Whether it comes from [`crate::Input::PayBatch`].
     is_row: bool,
@@ -74,11 +74,12 @@ pub(crate) struct Payments {
     failing: BTreeSet<PaymentId>,
     /// The unnamed payments whose result the user may not have seen.
     unacknowledged: BTreeMap<PaymentId, Terms>,
-    /// The aliases that the ledger lacks.
-    pub unrecorded_aliases: BTreeSet<PaymentId>,
+    /// By caller key, each alias that the ledger lacks, and the calls whose results wait for it.
+    unrecorded_aliases: BTreeMap<[u8; 8], (PaymentId, Vec<Call>)>,
+    /// The calls whose alias has been recorded or lost in this step.
+    resumed_calls: Vec<Call>,
     /// The sum of the payments without a failure.
     total: u128,
-    named_count: usize,
     /// The forgotten rows whose records the next step deletes.
     forgotten_ids: Vec<PaymentId>,
     next_command_number: u64,
@@ -105,8 +106,8 @@ impl Payments {
         })
     }
 
-    pub fn has_named_payment(&self) -> bool {
-        self.named_count > 0
+    pub fn is_named(&self, id: PaymentId) -> bool {
+        self.pending.get(&id).is_some_and(|payment| payment.call.is_named)
     }
 
     /// Lists the pending payments that have `key`.
@@ -144,7 +145,6 @@ impl Payments {
         self.next_command_number = self.next_command_number.max(payment.order.0 + 1);
         self.total += payment.failure.map_or(amount.into(), |_| 0);
         self.keys.extend(payment.list_keys().map(|key| (key, id)));
-        self.named_count += usize::from(payment.call.is_named);
         self.pending.insert(id, payment);
         self.release_payment(id);
     }
@@ -252,16 +252,58 @@ impl Payments {
         if call.result_id != id && is_old {
             return step.report_event(Event::Failed(call.result_id, Failure::PossibleDuplicate(sent.reference)));
         }
-        if call.is_named && id.is_alias_of(sent.id) && paid_ids::add_alias(step, id) {
-            step.write_working(WorkingValue::UnrecordedAlias(id));
-            self.unrecorded_aliases.insert(id);
+        let is_new_name = !paid_ids::has_caller_key(step, id.get_caller_key());
+        if call.is_named && id.is_alias_of(sent.id) && paid_ids::add_alias(step, id) && is_new_name {
+            self.add_unrecorded_alias(step, id);
         }
-        step.report_event(Event::Paid(call.result_id, sent));
+        // A restore would pay the name again until the ledger has it.
+        match self.unrecorded_aliases.get_mut(&id.get_caller_key()) {
+            Some((_, calls)) if calls.iter().any(|other| other.result_id == call.result_id) => {}
+            Some((_, calls)) if calls.len() < MAX_CALL_COUNT => calls.push(call.clone()),
+            _ => step.report_event(Event::Paid(call.result_id, sent)),
+        }
+    }
+
+    pub fn list_unrecorded_aliases(&self) -> impl ExactSizeIterator<Item = PaymentId> {
+        self.unrecorded_aliases.values().map(|&(alias, _)| alias)
+    }
+
+    /// Returns the unrecorded alias with the caller key of `id`.
+    pub fn get_unrecorded_alias(&self, id: PaymentId) -> Option<PaymentId> {
+        self.unrecorded_aliases.get(&id.get_caller_key()).map(|&(alias, _)| alias)
+    }
+
+    pub fn load_unrecorded_alias(&mut self, alias: PaymentId) {
+        self.unrecorded_aliases.insert(alias.get_caller_key(), (alias, Vec::new()));
+    }
+
+    pub fn add_unrecorded_alias(&mut self, step: &mut Step, alias: PaymentId) {
+        if self.get_unrecorded_alias(alias).is_none() {
+            step.write_working(WorkingValue::UnrecordedAlias(alias));
+            self.load_unrecorded_alias(alias);
+        }
     }
 
     pub fn remove_unrecorded_alias(&mut self, step: &mut Step, alias: PaymentId) {
-        if self.unrecorded_aliases.remove(&alias) {
-            step.delete_working(WorkingKey::UnrecordedAlias(alias));
+        self.resumed_calls
+            .extend(self.unrecorded_aliases.remove(&alias.get_caller_key()).unzip().1.into_iter().flatten());
+        step.delete_working(WorkingKey::UnrecordedAlias(alias));
+    }
+
+    /// Repeats the calls that have waited for an alias. Those whose payment a restart has lost become pending.
+    pub fn resume_alias_calls(&mut self, step: &mut Step) {
+        for call in std::mem::take(&mut self.resumed_calls) {
+            self.add_call(step, call, (self.next_command_number, 0), None);
+        }
+    }
+
+    /// Reports the payments of all calls that wait for an alias, which a frozen account cannot record.
+    pub fn answer_alias_calls(&mut self, step: &mut Step) {
+        for call in self.unrecorded_aliases.values_mut().flat_map(|(_, calls)| calls.drain(..)) {
+            match paid_ids::find_payment(step, call.instruction.id) {
+                Some(sent) => step.report_event(Event::Paid(call.result_id, sent)),
+                None => self.resumed_calls.push(call),
+            }
         }
     }
 
@@ -381,7 +423,6 @@ impl Payments {
         let payment = self.pending.remove(&id)?;
         self.total -= payment.failure.map_or(payment.call.instruction.amount.into(), |_| 0);
         payment.list_keys().for_each(|key| _ = self.keys.remove(&(key, id)));
-        self.named_count -= usize::from(payment.call.is_named);
         Some(payment)
     }
 }

@@ -22,7 +22,7 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
     }
     for subaccount in list_subaccounts() {
         let chain = &account.chains[subaccount];
-        if chain.attempt.is_none() && chain.get_counter() < chain.exposed_state_count {
+        if chain.attempt.is_none() && chain.is_exposed() {
             start_attempt(account, step, subaccount, (Action::Absorb, None), Vec::new());
         }
     }
@@ -42,7 +42,8 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
         let is_free = |&alias: &PaymentId| {
             account.chains.find_attempt(|attempt| attempt.action == Action::RecordAlias(alias)).is_none()
         };
-        if let Some(alias) = account.payments.unrecorded_aliases.iter().copied().find(is_free) {
+        let alias = account.payments.list_unrecorded_aliases().find(is_free);
+        if let Some(alias) = alias {
             start_attempt(account, step, subaccount, (Action::RecordAlias(alias), None), Vec::new());
         } else if account.notes.list_free().len() >= SWEEP_NOTE_COUNT {
             // Fewer notes wait for later payments, each of which absorbs one at no cost.
@@ -163,9 +164,27 @@ fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
         plan_gathering(account, step, required, &idle);
         return false;
     };
-    let position =
-        note.filter(|_| get_balance(payer) + note_amount - amount <= MAX_BALANCE).map(|(_, position)| position);
-    start_attempt(account, step, payer, (Action::Pay, Some(id)), position.into_iter().collect());
+    // Two copies of a parallel account need not conflict on a state, so a name takes the input of the note. A subaccount
+    // without money does not pay either, so that a revocation can leave it out.
+    let needs_input = account.progress.is_parallel && account.payments.is_named(id);
+    if !needs_input && (payer == Subaccount::MAIN || get_balance(payer) > 0) {
+        let position = note.filter(|_| get_balance(payer) + note_amount - amount <= MAX_BALANCE).map(|note| note.1);
+        start_attempt(account, step, payer, (Action::Pay, Some(id)), position.into_iter().collect());
+        return true;
+    }
+    let funded = idle.iter().filter(may_pay).find(|&&funded| get_balance(funded) >= required).copied();
+    let gather_count = account.chains.list_attempts().filter(|(_, attempt)| attempt.action == Action::Gather).count();
+    let min_waiting_count = if funded.is_some() { MIN_PAYMENTS_PER_SUBACCOUNT * busy_count + 1 } else { gather_count };
+    let needs_note = funded != Some(payer) && account.payments.count_waiting() > min_waiting_count;
+    let excess = (get_balance(payer) + note_amount).saturating_sub(MAX_BALANCE);
+    match (note.filter(|_| needs_note), funded) {
+        (Some((_, position)), _) if excess == 0 => {
+            start_attempt(account, step, payer, (Action::Gather, None), vec![position]);
+        }
+        (_, Some(funded)) => start_attempt(account, step, funded, (Action::Pay, Some(id)), Vec::new()),
+        (Some(_), None) => start_attempt(account, step, payer, (Action::Move(Amount(excess as u64)), None), Vec::new()),
+        (None, None) => return false,
+    }
     true
 }
 

@@ -6,7 +6,7 @@ use crate::notes::PositionUse;
 use crate::receiving::Reception;
 use crate::records::IndexKey;
 use crate::step::Step;
-use crate::{Account, Event, HistoryEntry, Instruction, Table, attempts, paid_ids, scan, settlement};
+use crate::{Account, Event, HistoryEntry, Instruction, PaymentId, Table, attempts, paid_ids, scan, settlement};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::Subaccount;
 use septet_ledger::{Restart, Sequence};
@@ -43,6 +43,7 @@ pub(crate) struct UndoRecord {
     pub absorbed_positions: Vec<u64>,
     /// The instruction of this copy that the operation has fulfilled.
     pub instruction: Option<Instruction>,
+    pub alias: Option<PaymentId>,
 }
 
 pub(crate) fn apply_restart(account: &mut Account, step: &mut Step, restart: &RestartCutoff) {
@@ -57,6 +58,8 @@ pub(crate) fn apply_restart(account: &mut Account, step: &mut Step, restart: &Re
     account.notices.restart_lookup();
     scan::mark_behind(account);
     account.progress.is_imported = false;
+    // The lost blocks may have announced the use of other subaccounts to only some copies.
+    account.progress.is_parallel = true;
 
     // The restart does not state its number of leaves. All that the wallet knows from the first lost one on is lost.
     let mut note_count = u64::MAX;
@@ -95,7 +98,9 @@ fn remove_entry(account: &mut Account, step: &mut Step, entry: HistoryEntry) -> 
     let mut first_position = None;
     if let HistoryEntry::Sent(payment) = &entry {
         for alias in paid_ids::remove_payment(step, payment) {
-            account.payments.remove_unrecorded_alias(step, alias);
+            if account.payments.get_unrecorded_alias(alias) == Some(alias) {
+                settlement::end_alias(account, step, alias);
+            }
         }
         account.jobs.remove_job(step, JobId::StoreReceipt(sequence));
         first_position = payment.position.checked_sub(1);
@@ -130,6 +135,10 @@ fn rewind_chain(account: &mut Account, step: &mut Step, subaccount: Subaccount, 
         positions.retain(|&position| position < note_count && account.notes.revive_note(step, position));
         positions.iter().for_each(|&position| account.notes.reserve_note(position));
         let payment = undo.instruction.and_then(|instruction| account.payments.add_lost_payment(step, instruction));
+        // The alias of a lost payment has left the index with it.
+        if let Some(alias) = undo.alias.filter(|id| paid_ids::list_aliases(step, id.get_request_key()).contains(id)) {
+            account.payments.add_unrecorded_alias(step, alias);
+        }
         let is_opening = subaccount == Subaccount::MAIN && undo.previous_head.is_none();
         let chain = &mut account.chains[subaccount];
         chain.head = undo.previous_head;

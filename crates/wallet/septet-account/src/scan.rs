@@ -1,9 +1,10 @@
-//! Finds the operations of other copies of the wallet, by the predictable nullifiers of all 64 chains.
+//! Finds the operations of other copies of the wallet, by the predictable nullifiers of its chains.
 //!
 //! A restore is a scan from counter 0. A scan also precedes every report that a payment has failed.
 
 use crate::PaymentId;
 use crate::chains::list_subaccounts;
+use crate::revocation::{self, OtherAttempts};
 use crate::step::{MAX_RETRY_DELAY_MS, Step};
 use crate::{Account, Event, Request, RequestId};
 use septet_crypto::Subaccount;
@@ -46,8 +47,19 @@ struct Scan {
     /// The chains that may continue, each with the counter after the last one that the current round asks for.
     end_counters: Vec<(Subaccount, u64)>,
     window: u64,
+    /// Whether the scan has included the subaccounts other than 0.
+    is_parallel: bool,
     /// The wallet has since learned of an operation that this scan may miss.
     is_outdated: bool,
+}
+
+impl Scan {
+    /// Adds the subaccounts other than 0 once the account may use them.
+    fn add_subaccounts(&mut self, is_parallel: bool) {
+        if is_parallel && !std::mem::replace(&mut self.is_parallel, true) {
+            self.end_counters.extend(list_subaccounts().skip(1).map(|subaccount| (subaccount, 0)));
+        }
+    }
 }
 
 #[derive(Default)]
@@ -56,8 +68,6 @@ pub(crate) struct Scanner {
     /// Whether a scan must start, even if one is running.
     is_requested: bool,
     poll: Poll,
-    /// Whether a scan has ended since the account was loaded.
-    pub has_scanned: bool,
     /// The payments that were failing when an import began, which has ended without closing the first circuit.
     pub imported_failing_ids: BTreeSet<PaymentId>,
 }
@@ -81,14 +91,17 @@ pub(crate) fn mark_behind(account: &mut Account) {
 }
 
 pub(crate) fn start_due_scan(account: &mut Account, step: &mut Step) {
+    let is_revoking = account.progress.other_attempts == OtherAttempts::Revoking;
+    let can_fail = !(is_revoking && revocation::is_delaying_failures(account));
     let Account { scanner, payments, progress, chains, identity, request_ids, .. } = account;
     // A failure must wait for the first circuit's ids too.
     let failing_ids = if progress.is_imported { payments.list_failing() } else { &scanner.imported_failing_ids };
-    let failing_ids = Some(failing_ids).filter(|ids| !ids.is_empty());
-    if scanner.scan.is_none() && (scanner.is_requested || progress.is_behind || failing_ids.is_some()) {
-        let end_counters = list_subaccounts().map(|subaccount| (subaccount, 0)).collect();
-        let failing_ids = failing_ids.cloned().unwrap_or_default();
-        scanner.scan = Some(Scan { failing_ids, end_counters, window: 1, is_outdated: false });
+    let failing_ids = Some(failing_ids).filter(|ids| can_fail && !ids.is_empty());
+    let is_due = scanner.is_requested || progress.is_behind || progress.other_attempts == OtherAttempts::ToRevoke;
+    if scanner.scan.is_none() && (is_due || failing_ids.is_some()) {
+        let (failing_ids, end_counters) = (failing_ids.cloned().unwrap_or_default(), vec![(Subaccount::MAIN, 0)]);
+        let scan = Scan { failing_ids, end_counters, window: 1, is_parallel: false, is_outdated: false };
+        scanner.scan.insert(scan).add_subaccounts(progress.is_parallel);
         scanner.is_requested = false;
     }
     if let Some(scan) = &mut scanner.scan
@@ -111,13 +124,20 @@ pub(crate) fn finish_round(account: &mut Account, step: &mut Step, is_success: b
     account.progress.access_time_ms = step.time_ms;
     let Some(mut scan) = account.scanner.scan.take_if(|_| is_success) else { return };
     scan.end_counters.retain(|&(subaccount, end_counter)| account.chains[subaccount].get_counter() >= end_counter);
+    scan.add_subaccounts(account.progress.is_parallel);
     if let Some(max_window) = MAX_ROUND_NULLIFIERS.checked_div(scan.end_counters.len() as u64) {
         account.scanner.scan = Some(Scan { window: (scan.window * WINDOW_GROWTH).min(max_window), ..scan });
     } else if !scan.is_outdated {
-        (account.progress.is_behind, account.scanner.has_scanned) = (false, true);
-        account.scanner.imported_failing_ids.retain(|id| !scan.failing_ids.contains(id));
-        let funds = account.get_funds();
-        account.payments.end_failing_payments(step, &scan.failing_ids, funds);
+        account.progress.is_behind = false;
+        let is_failing = !scan.failing_ids.is_disjoint(account.payments.list_failing());
+        if is_failing && revocation::is_delaying_failures(account) {
+            revocation::request_revocation(account);
+        } else {
+            account.scanner.imported_failing_ids.retain(|id| !scan.failing_ids.contains(id));
+            let funds = account.get_funds();
+            account.payments.end_failing_payments(step, &scan.failing_ids, funds);
+        }
+        revocation::start_revocation(account, step);
         if !account.scanner.is_requested {
             step.report_event(Event::Synced);
         }

@@ -11,7 +11,8 @@ use crate::records::IndexKey;
 use crate::rollback::UndoRecord;
 use crate::step::Step;
 use crate::{
-    Account, CommittedBody, CommittedOperation, Delivery, Instruction, PaymentId, SentPayment, attempts, paid_ids, scan,
+    Account, CommittedBody, CommittedOperation, Delivery, Instruction, PaymentId, SentPayment, attempts, paid_ids,
+    revocation, scan,
 };
 use septet_crypto::{NoteCommitment, Nullifier, Subaccount};
 use septet_ledger::Sequence;
@@ -26,7 +27,7 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
         return spend_reserved_notes(account, step, nullifiers);
     }
     let Some(effects) = decrypt_operation(&account.identity, operation) else { return };
-    let Effects { state, absorbed_positions, payment, alias, own_output } = effects;
+    let Effects { state, is_parallel, absorbed_positions, payment, alias, own_output } = effects;
     let chain = &account.chains[state.subaccount];
     if state.counter <= chain.get_counter() {
         return;
@@ -46,10 +47,12 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
         scan::mark_behind(account);
     }
 
+    account.progress.is_parallel |= is_parallel;
     if is_next {
         account.chains[state.subaccount].head = Some(Head { state, position, sequence, time_ms, settlement_time_ms });
-        account.progress.is_parallel |=
-            state.subaccount != Subaccount::MAIN || (is_own && account.settings.subaccount_count > 1);
+        if !is_own {
+            revocation::record_copy(account);
+        }
         attempts::end_attempt(account, step, state.subaccount);
         for &position in &absorbed_positions {
             if !spend_note(account, step, position, false) {
@@ -81,7 +84,7 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
         account.jobs.add_job(step, Job::StoreReceipt { sequence, payee, receipt, start_time_ms });
     }
     if is_next {
-        let undo = UndoRecord { previous_head, absorbed_positions, instruction };
+        let undo = UndoRecord { previous_head, absorbed_positions, instruction, alias };
         step.write_index(IndexKey::Undo(state.subaccount, state.counter), &undo);
     }
 }
@@ -117,6 +120,7 @@ pub(crate) fn record_payment(account: &mut Account, step: &mut Step, payment: &S
     let pending = account.payments.resolve_id(payment.id).and_then(|id| account.payments.get_instruction(id));
     let instruction = pending.filter(|instruction| instruction.to_terms() == payment.terms).cloned();
     paid_ids::add_payment(step, payment);
+    end_alias(account, step, payment.id);
     finish_pending_payments(account, step, payment.id);
     instruction
 }
@@ -124,9 +128,18 @@ pub(crate) fn record_payment(account: &mut Account, step: &mut Step, payment: &S
 /// Applies an alias that is on the ledger.
 pub(crate) fn record_alias(account: &mut Account, step: &mut Step, alias: PaymentId) {
     paid_ids::add_alias(step, alias);
-    account.payments.remove_unrecorded_alias(step, alias);
+    end_alias(account, step, alias);
     if paid_ids::find_by_request_key(step, alias.get_request_key()).is_some() {
         finish_pending_payments(account, step, alias);
+    }
+}
+
+/// Stops recording the alias with the caller key of `id`, if there is one. The ledger accepts that key only once.
+pub(crate) fn end_alias(account: &mut Account, step: &mut Step, id: PaymentId) {
+    let Some(alias) = account.payments.get_unrecorded_alias(id) else { return };
+    account.payments.remove_unrecorded_alias(step, alias);
+    if let Some(subaccount) = account.chains.find_attempt(|attempt| attempt.action == Action::RecordAlias(alias)) {
+        attempts::abandon_attempt(account, step, subaccount);
     }
 }
 

@@ -27,7 +27,9 @@ pub(crate) enum RecordKind {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StateRecord {
     pub salt: Salt,
-    pub subaccount: Subaccount,
+    /// The subaccount, and whether the account may use subaccounts other than 0 from this operation on.
+    #[borsh(serialize_with = "write_chain", deserialize_with = "read_chain")]
+    pub chain: (Subaccount, bool),
     #[borsh(serialize_with = "write_counter", deserialize_with = "read_counter")]
     pub counter: u64,
     #[borsh(serialize_with = "write_counter", deserialize_with = "read_counter")]
@@ -40,6 +42,17 @@ pub(crate) struct StateRecord {
 }
 
 const COUNTER_BYTES: usize = septet_crypto::AccountState::COUNTER_BITS / 8;
+
+const PARALLEL_FLAG: u8 = 0x80;
+
+fn write_chain<W: io::Write>(&(subaccount, is_parallel): &(Subaccount, bool), writer: &mut W) -> io::Result<()> {
+    (subaccount.get() | if is_parallel { PARALLEL_FLAG } else { 0 }).serialize(writer)
+}
+
+fn read_chain<R: io::Read>(reader: &mut R) -> io::Result<(Subaccount, bool)> {
+    let byte = u8::deserialize_reader(reader)?;
+    Ok((Subaccount::try_from_slice(&[byte & !PARALLEL_FLAG])?, byte & PARALLEL_FLAG != 0))
+}
 
 fn write_counter<W: io::Write>(counter: &u64, writer: &mut W) -> io::Result<()> {
     writer.write_all(&counter.to_le_bytes()[..COUNTER_BYTES])
@@ -72,7 +85,7 @@ mod tests {
     fn fills_the_ciphertext_in_the_documented_layout() {
         let record = StateRecord {
             salt: [1; 16],
-            subaccount: 63.try_into().unwrap(),
+            chain: (63.try_into().unwrap(), true),
             counter: 0x0706_0504_0302,
             index: 8,
             id: PaymentId([9; 16]),
@@ -80,7 +93,7 @@ mod tests {
             memo: "m".repeat(Memo::MAX_BYTES).parse().unwrap(),
         };
         let fields: [&[u8]; 7] =
-            [&[1; 16], &[63], &[2, 3, 4, 5, 6, 7], &[8, 0, 0, 0, 0, 0], &[9; 16], &[2, 64], &[b'm'; 64]];
+            [&[1; 16], &[128 + 63], &[2, 3, 4, 5, 6, 7], &[8, 0, 0, 0, 0, 0], &[9; 16], &[2, 64], &[b'm'; 64]];
         assert_eq!(encode(&record), fields.concat());
 
         let [keys, other_keys] = [1, 2].map(|byte| Keys::derive(&[byte; 64], BankId::ALL[0]));

@@ -5,7 +5,7 @@ use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
 
 use rusqlite::Connection;
 use septet_crypto::Amount;
-use septet_wallet::{Failure as WalletFailure, Instruction, PaymentGroup, PaymentId, WalletError};
+use septet_wallet::{Failure as WalletFailure, Instruction, PaymentGroup, WalletError};
 use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
@@ -24,14 +24,6 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const MIN_LIST_INTERVAL: Duration = Duration::from_millis(20);
 
 type Result<T> = std::result::Result<T, WalletError>;
-
-/// Returns the id of the payment of a refund with `refund_id` to the request with `request_id`.
-///
-/// The ledger accepts each first key once, so even two copies that run at the same time pay a refund once. Every wallet
-/// that knows the payment also refuses the second key, and so pays the request once.
-fn combine_ids(refund_id: PaymentId, request_id: PaymentId) -> PaymentId {
-    PaymentId::from_keys(refund_id.get_request_key(), request_id.get_request_key())
-}
 
 impl Shop {
     fn has_beneficiary(&self, withdrawal: &Transfer) -> bool {
@@ -73,8 +65,9 @@ impl Shop {
 
     /// Returns the group of the sale of `refund`, or fails the refund if it exceeds that sale.
     ///
-    /// The API may have accepted the refund before the wallet had found those of another copy.
+    /// The API may have accepted the refund before the wallet had found those of another copy, or before they committed.
     async fn check_sale(self: &Arc<Self>, refund: &Transfer) -> Result<Option<PaymentGroup>> {
+        self.wallet.revoke_other_attempts().await?;
         self.store_feed().await?;
         let (shop, refund) = (self.clone(), refund.clone());
         // The failure is in the same operation, so the check of the sale's next refund does not count this one.
@@ -107,7 +100,7 @@ impl Shop {
             let failure = Failure::for_id_conflict(format!("{} has paid the payee request", payment.reference));
             return self.store_failure(transfer, failure).await.map(|()| None);
         }
-        Ok(Some(Instruction { id: combine_ids(id, instruction.id), ..instruction.with_group(group) }))
+        Ok(Some(instruction.with_group(group).with_id(id)))
     }
 
     /// Makes one attempt at the pending `transfer`. It returns an error other than [`WalletError::Storage`] only if

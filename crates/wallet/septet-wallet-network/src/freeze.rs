@@ -3,7 +3,8 @@
 use crate::reads::StatusQuery;
 use crate::records::Key;
 use crate::{Network, NetworkError, Result};
-use septet_crypto::{AccountId, get_freeze_shard_index};
+use septet_account::Answer;
+use septet_crypto::{AccountId, FreezeChange, FreezeUpdate, get_freeze_shard_index};
 use septet_ledger::view::GetFreezeExcerpt;
 use septet_mailbox::{Context, FreezeView, GetFreezeShards};
 use septet_mailbox_client::MailboxClient;
@@ -39,15 +40,25 @@ impl Network {
     }
 
     /// Three banks agree on each response, so it needs no checkpoint.
-    async fn fetch_view_from_banks(&self, account: &AccountId, previous: Option<&FreezeView>) -> Result<FreezeView> {
+    async fn fetch_update_from_banks(&self, since_version: Option<u64>) -> Result<FreezeUpdate> {
         let query = StatusQuery {
             parameters: self.shared.state.ledger_data.get_parameters().map(|known| known.value.public.clone()),
-            freeze_list: previous.map(|view| (view.version, view.root)),
-            requires_changes: true,
+            freeze_version: since_version.unwrap_or_default(),
             ..StatusQuery::default()
         };
         let update = self.shared.create_bank_session().fetch_status_update(&query).await?.freeze_update;
-        let update = update.ok_or_else(|| NetworkError::from_unavailable("the banks have sent no freeze list"))?;
+        update.ok_or_else(|| NetworkError::from_unavailable("the banks have sent no freeze list"))
+    }
+
+    /// A lift can restore an earlier root, so only the changes show a freeze that has ended.
+    pub(crate) async fn find_freeze(&self, since_version: u64) -> Result<Answer> {
+        let changes = self.fetch_update_from_banks(Some(since_version)).await?.changes;
+        let freeze = FreezeChange::Freeze(self.state.keys.get_address().account_id);
+        Ok(Answer::Freeze { was_frozen: changes.is_none_or(|changes| changes.contains(&freeze)) })
+    }
+
+    async fn fetch_view_from_banks(&self, account: &AccountId, previous: Option<&FreezeView>) -> Result<FreezeView> {
+        let update = self.fetch_update_from_banks(previous.map(|view| view.version)).await?;
         let root = update.summary.compute_root();
         if let Some(view) = FreezeView::from_update(root, account, previous, &update) {
             return Ok(view);

@@ -101,14 +101,20 @@ impl Network {
     }
 
     /// Returns the first leaves of the operations whose first nullifiers start like `nullifiers`.
-    async fn look_up_nullifiers(&self, nullifiers: &[Nullifier]) -> Result<(Vec<KeyMatch>, Horizon)> {
+    /// None of them is spent before `start`.
+    async fn look_up_nullifiers(
+        &self,
+        nullifiers: &[Nullifier],
+        start: Option<u64>,
+    ) -> Result<(Vec<KeyMatch>, Horizon)> {
         let banks = self.shared.create_bank_session();
         let horizon = self.fetch_horizon(&banks).await?;
         let get_ends = || self.lock_records().get_value(&Key::UnspentNullifiers).unwrap_or_default();
         let (ends, note_count): (BTreeMap<NullifierPrefix, u64>, _) = (get_ends(), horizon.anchor.note_count);
         let prefixes = Vec::from_iter(nullifiers.iter().map(NullifierPrefix::from));
-        let keys =
-            Vec::from_iter(prefixes.iter().map(|prefix| (LookupKey::Change(*prefix), ends.get(prefix).copied())));
+        let keys = Vec::from_iter(
+            prefixes.iter().map(|prefix| (LookupKey::Change(*prefix), ends.get(prefix).copied().max(start))),
+        );
         let matches = self.look_up_keys(&banks, keys.into_iter(), note_count).await?;
 
         let mut ends: BTreeMap<_, _> = get_ends();
@@ -151,7 +157,10 @@ impl Network {
 
     /// No bank learns an unspent nullifier. One bank sees each request for an operation that the lookup has found.
     pub(crate) async fn find_states(&self, nullifiers: &[Nullifier]) -> Result<Answer> {
-        let (matches, horizon) = self.look_up_nullifiers(nullifiers).await?;
+        let start = self.lock_records().get_value(&Key::ScannedStates);
+        let (matches, horizon) = self.look_up_nullifiers(nullifiers, start).await?;
+        let earlier_end = self.lock_records().get_value(&Key::StateHorizon).unwrap_or(u64::MAX);
+        self.lock_records().set_value(Key::StateHorizon, &horizon.anchor.note_count.min(earlier_end));
         let mut operations = Vec::new();
         if !matches.is_empty() {
             let note_count = NoteCount::Secret(horizon.anchor.note_count);
@@ -169,8 +178,17 @@ impl Network {
         Ok(Answer::Operations { operations, time_ms: horizon.time_ms })
     }
 
+    /// Records that the core has saved a complete scan, so that the next one starts where this one has ended.
+    pub fn record_complete_scan(&self) {
+        let mut records = self.lock_records();
+        if let Some(end) = records.get_value::<u64>(&Key::StateHorizon) {
+            records.set_value(Key::ScannedStates, &end);
+            records.delete_value(&Key::StateHorizon);
+        }
+    }
+
     pub(crate) async fn find_notices(&self, nullifiers: &[Nullifier]) -> Result<Answer> {
-        let (matches, horizon) = self.look_up_nullifiers(nullifiers).await?;
+        let (matches, horizon) = self.look_up_nullifiers(nullifiers, None).await?;
         let positions = Vec::from_iter(matches.iter().map(|found| found.position + 1));
         let mut outputs = Vec::new();
         for delivery in self.fetch_outputs(&horizon, positions).await? {

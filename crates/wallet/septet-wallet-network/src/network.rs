@@ -131,6 +131,7 @@ impl Network {
             Request::FindNotices(nullifiers) => {
                 Box::pin(self.read_consistently(|| self.find_notices(&nullifiers))).await
             }
+            Request::FindFreeze { since_version } => Box::pin(self.find_freeze(since_version)).await,
             Request::ReadOutput(position) => {
                 Box::pin(self.read_consistently(|| self.read_output(position))).await.map(convert_output)
             }

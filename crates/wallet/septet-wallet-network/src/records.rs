@@ -43,13 +43,27 @@ pub(crate) enum Key {
     RequestLookups,
     /// The position up to which a wallet without hosts has decrypted all outputs.
     ScanPosition,
+    /// The position up to which the core has all operations of the account.
+    ScannedStates,
+    /// The lowest end of a search for states since that position was set.
+    StateHorizon,
 }
 
 impl Key {
     /// Returns whether the record describes positions, which a restart of the ledger can reassign.
     pub fn has_positions(&self) -> bool {
         use Key::*;
-        matches!(self, Path(_) | Registration | PublicNotes | UnspentNullifiers | RequestLookups | ScanPosition)
+        matches!(
+            self,
+            Path(_)
+                | Registration
+                | PublicNotes
+                | UnspentNullifiers
+                | RequestLookups
+                | ScanPosition
+                | ScannedStates
+                | StateHorizon
+        )
     }
 }
 

@@ -86,12 +86,11 @@ impl Network {
     pub(crate) async fn fetch_witness(&self, positions: &[u64], is_sweep: bool) -> Result<Witness> {
         let note_count = positions.iter().max().map_or(0, |position| position + 1);
         let context = self.wait_for_context(NoteCount::Secret(note_count), MAX_PROOF_CONTEXT_AGE).await?;
-        let fetch_leaf =
-            async { Ok(if is_sweep { None } else { self.update_freeze_view(&context).await?.witness.clone() }) };
-        let (parameters, paths, freeze_witness) = tokio::try_join!(
+        let fetch_view = async { Ok(if is_sweep { None } else { Some(self.update_freeze_view(&context).await?) }) };
+        let (parameters, paths, view) = tokio::try_join!(
             self.shared.fetch_parameters(&context),
             self.fetch_paths(&context, positions),
-            fetch_leaf
+            fetch_view
         )?;
         let (anchor, circuit_version) =
             (context.get_checkpoint().anchor, parameters.select_circuit(is_sweep)?.circuit_version);
@@ -99,8 +98,20 @@ impl Network {
         let (month, &month_key) =
             month_key.ok_or_else(|| NetworkError::from_unavailable("the ledger has no monthly key yet"))?;
         let anchor_expiry_ms = anchor.time_ms + self.shared.get_committees().get_genesis().anchor_lifetime_ms;
+        let freeze_version = view.as_ref().map(|view| view.version);
+        let freeze_witness = view.and_then(|view| view.witness.clone());
         let result_keys = self.shared.get_committees().get_newest().list_result_keys();
-        Ok(Witness { circuit_version, anchor, anchor_expiry_ms, month, month_key, paths, freeze_witness, result_keys })
+        Ok(Witness {
+            circuit_version,
+            anchor,
+            anchor_expiry_ms,
+            month,
+            month_key,
+            paths,
+            freeze_witness,
+            freeze_version,
+            result_keys,
+        })
     }
 
     /// Fetches the parts of a witness that depend on no note, which shows whether the ledger is reachable.

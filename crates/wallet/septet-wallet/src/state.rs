@@ -37,10 +37,10 @@ pub(crate) struct DriverState {
     pub escrow_key: Option<EscrowPoint>,
     /// False until a sync has read the snapshot of a restored wallet and all its operations.
     pub is_complete: bool,
-    /// Whether another copy of the wallet may have made operations that this one has yet to look for.
+    /// Whether a host has shown another copy's snapshot since the last search for operations.
     pub may_lack_operations: bool,
-    /// The number of the ledger's outputs when it last looked for them.
-    pub searched_note_count: u64,
+    /// Whether the records were not the file that the last process had closed, and the core has yet to be told.
+    pub may_be_copy: bool,
     /// The position from which the outputs have yet to be trial-decrypted, during a scan.
     pub scan_position: Option<u64>,
     /// The ledger's time at the start of the last complete sync.

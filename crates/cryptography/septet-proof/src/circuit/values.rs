@@ -117,8 +117,8 @@ impl TransitionValues {
             source_path: path.into(),
             is_first: u64::from(!matches!(witness.source, StateSource::Latest(_))).into(),
             subaccount: u64::from(old_state.subaccount.get()).into(),
-            notes: (notes.iter().zip(&witness.notes))
-                .map(|(note, given)| NoteValues { input: note.into(), is_dummy: u64::from(given.is_none()).into() })
+            notes: (notes.iter())
+                .map(|note| NoteValues { input: note.into(), is_dummy: u64::from(note.is_account_dummy()).into() })
                 .collect(),
             state_blinding: witness.state_blinding.to_scalar(),
             escrow_randomness_bits: RandomnessBits(split_bits(witness.escrow_randomness.expose_secret())),

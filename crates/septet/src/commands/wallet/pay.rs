@@ -149,7 +149,7 @@ impl CreateReturnClaim {
 
 /// Gives the receipts time to reach the payees, prepares the paths of the next payment, and closes the wallet.
 ///
-/// A repeated payment can leave an operation to make, without which a restore would not know its new name.
+/// If another copy had made the payment, this one may still have to replace an attempt that banks have seen.
 pub(super) async fn finish_payments(context: &Context, wallet: &Wallet, has_repetition: bool) -> Result<()> {
     if has_repetition {
         wallet.wait_for_operations().await;

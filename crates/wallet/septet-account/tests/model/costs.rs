@@ -72,7 +72,8 @@ fn pays_a_payroll_in_linear_work_with_many_proofs_at_once() {
         let (counts, operation_count) = measure_job(&mut world, |world| {
             assert_eq!(run_payments(world, PAYER, rows).iter().flatten().count(), row_count)
         });
-        assert!(counts.max_attempt_count == 16 && operation_count < row_count * 11 / 10);
+        // Each move between subaccounts takes two operations, because a row has no input for a note.
+        assert!(counts.max_attempt_count == 16 && operation_count < row_count * 21 / 20 + 120);
         // A row occupies its subaccount for a delay of 2.25 s on average.
         let mean_attempt_count = row_count as u64 * 2_250 / (world.ledger.time_ms - start_ms);
         println!("{mean_attempt_count} attempts on average");

@@ -88,6 +88,7 @@ impl Bank {
                 let (state, anchor) = (self.bank.get_state(), self.bank.get_state().checkpoint.anchor);
                 let (month, month_key) = state.find_month_key(anchor.time_ms).unwrap();
                 Answer::Witness(Box::new(Witness {
+                    freeze_version: None,
                     circuit_version: if is_sweep { SWEEP_VERSION } else { ACCOUNT_VERSION },
                     anchor,
                     anchor_expiry_ms: anchor.time_ms + self.bank.genesis.anchor_lifetime_ms,
@@ -124,6 +125,7 @@ impl Bank {
             }
             Request::StoreNotice(_) | Request::StoreReceipt { .. } => Answer::Stored,
             Request::ImportFirstCircuit => Answer::FirstCircuit(Box::default()),
+            Request::FindFreeze { .. } => panic!("no anchor has expired"),
             Request::LocateOutput { .. } | Request::FindNotices(_) => panic!("the wallet has read no mailbox"),
         }
     }

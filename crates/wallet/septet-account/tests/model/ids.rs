@@ -1,12 +1,14 @@
 //! Each request and each name is paid once, by any copy.
 
+use crate::ledger::{Restriction, compute_body_hash};
 use crate::setup::*;
-use crate::world::{World, create_id, create_payment, derive_keys};
+use crate::world::{Disk, World, create_id, create_payment, derive_keys};
 use rand::RngExt;
 use rand::seq::{IndexedRandom, SliceRandom};
 use septet_account::*;
 use septet_crypto::Amount;
 use septet_ledger::{PaymentReference, Sequence};
+use septet_proof::Proof;
 use std::collections::BTreeSet;
 
 /// One directory is in use at a time. Between the commands, it is replaced by an old copy or restored from the seed.
@@ -284,16 +286,155 @@ fn forgets_only_the_unstarted_rows_of_an_interrupted_batch() {
     assert_eq!(world.get_balance(PAYER).total, 69);
 }
 
-/// The ledger compares only the request keys, and the two operations consume the states of different subaccounts.
+/// The two operations consume the states of different subaccounts, and have different request keys.
 #[test]
-#[should_panic(expected = "the name is paid twice")]
-fn known_issue_two_running_copies_pay_a_name_once() {
-    let (mut world, copy) = create_parallel_copies();
-    let previous_count = count_payments(&world);
-    let [first, second] =
-        [0, 1].map(|number| pay_request(&world.create_request(1, number, 5, u64::MAX)).with_id(create_id(1)));
-    world.pay_instructions(PAYER, vec![first]);
-    world.pay_instructions(copy, vec![create_payment(2, 1, 5), second]);
-    world.run_until_idle();
-    assert_eq!(count_payments(&world), previous_count + 2, "the name is paid twice");
+fn pays_a_name_once_from_two_running_copies() {
+    for case_index in 0..3 {
+        let (mut world, copy) = create_parallel_copies();
+        let previous_count = count_payments(&world);
+        let [first, second] =
+            [0, 1].map(|number| pay_request(&world.create_request(1, number, 5, u64::MAX)).with_id(create_id(1)));
+        let bare = Instruction::for_address(&derive_keys(1).get_address(), Amount(5), Memo::default(), create_id(1));
+        let edited = Instruction { amount: Amount(6), ..second.clone() };
+        let (second, expected) =
+            [(second, Ok(5)), (bare, Ok(5)), (edited, Err(Failure::IdConflict))][case_index].clone();
+        world.pay_instructions(PAYER, vec![first]);
+        world.run_until(has_submission);
+        // The first copy stops, and its submission commits while the other copy is proving.
+        let (body, proof) = world.replays.last().unwrap().clone();
+        world.messages.clear();
+        world.pay_instructions(copy, vec![create_payment(2, 1, 5), second]);
+        world.run_until(has_submission);
+        world.ledger.submit_operation(&body, &proof);
+        world.run_until_idle();
+        assert_eq!(count_payments(&world), previous_count + 2, "case {case_index}");
+        assert!(take_results(&mut world, copy).contains(&expected), "case {case_index}");
+    }
+}
+
+#[test]
+fn reports_a_second_name_of_a_paid_request_only_when_a_restore_knows_it() {
+    for (settings, loses_alias) in [(Settings::default(), false), (SHOP, false), (SHOP, true)] {
+        let mut world = create_world(settings, 100);
+        let [first, second] = [0, 1].map(|number| pay_request(&world.create_request(1, number, 5, u64::MAX)));
+        assert_eq!(run_payments(&mut world, PAYER, vec![first.clone()]), [Ok(5)]);
+        let earlier_ledger = world.ledger.clone();
+        world.pay_instructions(PAYER, vec![first.with_id(create_id(1))]);
+        world.run_until(|world| world.wallets[PAYER].events.iter().any(|event| matches!(event, Event::Paid(..))));
+        if loses_alias {
+            world.lose_blocks(&earlier_ledger);
+            world.run_until_idle();
+        }
+        world.messages.clear();
+        restore_wallet(&mut world, PAYER);
+        world.wallets[PAYER].events.clear();
+        assert_eq!(run_payments(&mut world, PAYER, vec![second.with_id(create_id(1))]), [Ok(5)]);
+        assert_eq!(count_payments(&world), 1);
+    }
+}
+
+/// Names a paid request while the account is frozen, and returns the id.
+fn name_request_while_frozen(world: &mut World) -> PaymentId {
+    let instruction = pay_request(&world.create_request(1, 0, 5, u64::MAX));
+    assert_eq!(run_payments(world, PAYER, vec![instruction.clone()]), [Ok(5)]);
+    set_restriction(world, Restriction::Frozen);
+    world.pay_instructions(PAYER, vec![instruction.with_id(create_id(1))]);
+    world.run_until(|world| !world.wallets[PAYER].events.is_empty());
+    assert_eq!(take_results(world, PAYER), [Ok(5)]);
+    set_restriction(world, Restriction::Unrestricted);
+    create_id(1)
+}
+
+/// A frozen account can write nothing to the ledger.
+#[test]
+#[should_panic(expected = "the name is paid again")]
+fn known_issue_restore_knows_a_name_that_was_given_during_a_freeze() {
+    let mut world = create_world(Settings::default(), 100);
+    let id = name_request_while_frozen(&mut world);
+    restore_wallet(&mut world, PAYER);
+    let instruction = pay_request(&world.create_request(1, 1, 5, u64::MAX)).with_id(id);
+    run_payments(&mut world, PAYER, vec![instruction]);
+    assert_eq!(count_payments(&world), 1, "the name is paid again");
+}
+
+/// Loses the wallet while it has submitted payments of 30, and returns those. `None` restores it from the seed.
+fn lose_submitted_payments(world: &mut World, backup: Option<Disk>, count: u32) -> Vec<(OperationBody, Proof)> {
+    world.replays.clear();
+    world.pay_instructions(PAYER, (1..=count).map(|number| create_payment(number, 1, 30)).collect());
+    while world.replays.len() < count as usize {
+        world.run_until(has_submission);
+        world.messages.retain(|message| !matches!(message.request, Request::Submit(..)));
+    }
+    match backup {
+        Some(disk) => world.replace_disk(PAYER, disk),
+        None => restore_wallet(world, PAYER),
+    }
+    world.wallets[PAYER].events.clear();
+    world.replays.clone()
+}
+
+#[test]
+fn reports_no_failure_while_the_payment_of_a_lost_copy_can_commit() {
+    for (is_parallel, has_backup) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = if is_parallel { create_parallel_copies().0 } else { create_world(Settings::default(), 100) };
+        let backup = Some(world.wallets[PAYER].disk.clone()).filter(|_| has_backup);
+        let submissions = lose_submitted_payments(&mut world, backup, if is_parallel { 3 } else { 1 });
+        let previous_count = count_payments(&world);
+        let results = run_payments(&mut world, PAYER, vec![create_payment(1, 1, 1_000_000)]);
+        assert_eq!(results, [Err(Failure::InsufficientFunds)]);
+        submissions.iter().for_each(|(body, proof)| drop(world.ledger.submit_operation(body, proof)));
+        assert_eq!(count_payments(&world), previous_count, "{is_parallel}, {has_backup}");
+
+        // One revocation serves all later failures.
+        world.ledger.accepted.clear();
+        assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 1_000_000)]), results);
+        assert!(world.ledger.accepted.is_empty());
+        world.check_final_state();
+    }
+}
+
+#[test]
+fn knows_every_payment_of_a_lost_copy_after_a_revocation() {
+    let mut world = create_parallel_copies().0;
+    let (backup, previous_count) = (world.wallets[PAYER].disk.clone(), count_payments(&world));
+    let submissions = lose_submitted_payments(&mut world, Some(backup), 3);
+    world.wallets[PAYER].inputs.push(Input::RevokeAttempts);
+    world.run_until(has_submission);
+    world.ledger.submit_operation(&submissions[0].0, &submissions[0].1);
+    world.run_until(|world| !world.get_balance(PAYER).is_revoking);
+    submissions.iter().for_each(|(body, proof)| drop(world.ledger.submit_operation(body, proof)));
+    let is_known = |&number: &u32| {
+        world.get_account(PAYER).find_payment(&world.wallets[PAYER].disk, create_id(number)).unwrap().is_some()
+    };
+    assert_eq!((count_payments(&world) - previous_count, (1..=3).filter(is_known).count()), (1, 1));
+}
+
+/// A frozen account can consume no state, and the lift restores the freeze root of the lost copy's proof.
+#[test]
+#[should_panic(expected = "the failed payment has committed")]
+fn known_issue_frozen_copy_reports_no_failure_while_a_lost_payment_can_commit() {
+    let mut world = create_world(Settings::default(), 100);
+    let backup = world.wallets[PAYER].disk.clone();
+    let submissions = lose_submitted_payments(&mut world, Some(backup), 1);
+    set_restriction(&mut world, Restriction::Frozen);
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 30)]), [Err(Failure::Frozen)]);
+    set_restriction(&mut world, Restriction::Unrestricted);
+    world.ledger.submit_operation(&submissions[0].0, &submissions[0].1);
+    assert_eq!(count_payments(&world), 0, "the failed payment has committed");
+}
+
+/// No record tells the old copy which nullifiers banks have seen.
+#[test]
+#[should_panic(expected = "banks can link the two payments")]
+fn known_issue_old_copy_pays_without_the_nullifiers_of_a_lost_payment() {
+    let mut world = create_world(Settings::default(), 100);
+    let backup = world.wallets[PAYER].disk.clone();
+    let submissions = lose_submitted_payments(&mut world, Some(backup), 1);
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(2, 1, 10)]), [Ok(10)]);
+    let lost = &world.ledger.statements[&compute_body_hash(&submissions[0].0)];
+    let paid = list_accepted(&world).pop().unwrap();
+    assert!(
+        !paid.consumed.iter().any(|nullifier| lost.consumed.contains(nullifier)),
+        "banks can link the two payments"
+    );
 }

@@ -52,6 +52,8 @@ pub struct Statement {
 pub struct AccountModel {
     pub money: u128,
     pub restriction: Restriction,
+    /// The time of the last freeze, which is also the version of the freeze list that it has made.
+    pub freeze_time_ms: Option<u64>,
     /// The commit time and amount of each paid id.
     pub paid_ids: BTreeMap<PaymentId, (u64, u64)>,
     /// The payments and deposits to the account, each with its amount and payer.
@@ -135,7 +137,8 @@ fn describe_transition<const NOTE_COUNT: usize, const ELEMENT_COUNT: usize>(
         StateSource::NewSubaccount(subaccount, source) => (*subaccount, Some(source)),
     };
     let source = source.map(|source| (&source.path, source.state.commit(&witness.tracing_secret)));
-    for (path, leaf) in witness.notes.iter().flatten().map(|input| (&input.path, input.note.commit())).chain(source) {
+    let list_notes = || witness.notes.iter().flatten().filter(|input| !input.is_account_dummy());
+    for (path, leaf) in list_notes().map(|input| (&input.path, input.note.commit())).chain(source) {
         assert_eq!(path.compute_root(Domain::NoteNode, leaf.0), Some(anchor.0), "position {}", path.position);
     }
     let nullifiers = || [inputs.state_nullifier].into_iter().chain(inputs.note_nullifiers);
@@ -146,8 +149,8 @@ fn describe_transition<const NOTE_COUNT: usize, const ELEMENT_COUNT: usize>(
         recipient: sender,
         amount: 0,
         withdrawal_amount: 0,
-        consumed: nullifiers().take(1 + witness.notes.iter().flatten().count()).collect(),
-        positions: witness.notes.iter().flatten().map(|input| input.path.position).collect(),
+        consumed: nullifiers().take(1 + list_notes().count()).collect(),
+        positions: list_notes().map(|input| input.path.position).collect(),
         subaccount,
         unique_keys: nullifiers().map(|nullifier| nullifier.0).chain([inputs.tracing_tag.0]).collect(),
     }
@@ -358,6 +361,7 @@ impl Ledger {
             month_key: self.get_month_key(month),
             paths: self.tree.compute_paths(positions),
             freeze_witness: self.get_freeze_witness(account),
+            freeze_version: Some(self.time_ms),
             result_keys: *RESULT_KEYS,
         }
     }

@@ -202,7 +202,7 @@ fn spreads_a_payroll_over_subaccounts_and_repeats_it_from_an_old_copy() {
     world.wallets[PAYER].events.clear();
     assert_eq!(run_payments(&mut world, PAYER, rows), [Ok(10); 300]);
     let operation_count = list_accepted(&world).len();
-    assert!(operation_count < 375, "300 rows took {operation_count} operations");
+    assert!(operation_count < 450, "300 rows took {operation_count} operations");
     world.check_final_state();
 }
 
@@ -431,4 +431,56 @@ fn forgets_an_imported_note_that_a_restart_has_lost() {
     assert_eq!(world.get_balance(PAYER).total, 100);
     world.make_deposit(PAYER, 11);
     world.check_final_state();
+}
+
+#[test]
+fn delays_withdrawals_after_an_expiry_only_if_the_account_was_frozen_meanwhile() {
+    for was_frozen in [false, true] {
+        let mut world = create_world(Settings::default(), 100);
+        lose_submission(&mut world);
+        world.restart_wallet(PAYER);
+        if was_frozen {
+            set_restriction(&mut world, Restriction::Frozen);
+            set_restriction(&mut world, Restriction::Unrestricted);
+        }
+        world.ledger.time_ms += ANCHOR_LIFETIME_MS + 1;
+        world.run_until_idle();
+        assert_eq!(take_results(&mut world, PAYER), [Err(Failure::AnchorExpired)]);
+        let results = run_payments(&mut world, PAYER, vec![create_withdrawal(2, 10)]);
+        assert_eq!(matches!(results[..], [Err(Failure::LinkableWithdrawal { .. })]), was_frozen, "{results:?}");
+    }
+}
+
+/// Anyone can submit the payment between the restart and the wallet's next command.
+#[test]
+#[should_panic(expected = "the cancelled payment has committed")]
+fn known_issue_cancellation_survives_lost_blocks() {
+    let mut world = create_world(Settings::default(), 100);
+    lose_submission(&mut world);
+    let (earlier_ledger, (body, proof)) = (world.ledger.clone(), world.replays.last().unwrap().clone());
+    world.wallets[PAYER].inputs.push(Input::Cancel(create_id(1)));
+    world.run_until_idle();
+    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::Cancelled)]);
+    world.lose_blocks(&earlier_ledger);
+    world.ledger.submit_operation(&body, &proof);
+    assert_eq!(count_payments(&world), 0, "the cancelled payment has committed");
+}
+
+#[test]
+fn scans_only_subaccount_0_until_a_copy_has_announced_the_others() {
+    let mut world = create_world(Settings::default(), 1_000);
+    let copy = world.add_wallet(0, SHOP);
+    world.read_mailbox(copy);
+    world.run_until_idle();
+    for expected_count in [1, 1, 64] {
+        world.wallets[PAYER].inputs.push(Input::Sync);
+        world.run_steps();
+        let Request::FindStates(nullifiers) = &world.messages[0].request else { panic!("no scan has started") };
+        assert_eq!(nullifiers.len(), expected_count);
+        world.run_until_idle();
+        assert_eq!(world.get_balance(PAYER).total, world.get_balance(copy).total);
+        let first_number = count_payments(&world) as u32;
+        run_payments(&mut world, copy, (first_number..first_number + 40).map(|n| create_payment(n, 1, 1)).collect());
+    }
+    assert!(list_accepted(&world).iter().any(|statement| statement.subaccount != Subaccount::MAIN));
 }

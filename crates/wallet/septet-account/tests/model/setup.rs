@@ -52,7 +52,9 @@ pub fn lose_submission(world: &mut World) {
 }
 
 pub fn set_restriction(world: &mut World, restriction: Restriction) {
-    world.ledger.get_account(world.wallets[PAYER].account_id).restriction = restriction;
+    let time_ms = Some(world.ledger.time_ms).filter(|_| restriction == Restriction::Frozen);
+    let model = world.ledger.get_account(world.wallets[PAYER].account_id);
+    (model.restriction, model.freeze_time_ms) = (restriction, time_ms.or(model.freeze_time_ms));
 }
 
 pub fn pay_request(request: &PaymentRequest) -> Instruction {

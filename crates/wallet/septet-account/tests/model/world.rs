@@ -97,6 +97,7 @@ fn get_kind(request: &Request) -> &'static str {
         Request::ReadOutput(_) => "ReadOutput",
         Request::LocateOutput { .. } => "LocateOutput",
         Request::FindNotices(_) => "FindNotices",
+        Request::FindFreeze { .. } => "FindFreeze",
         Request::ImportFirstCircuit => "ImportFirstCircuit",
     }
 }
@@ -225,6 +226,7 @@ impl World {
         wallet.command_times_ms.values_mut().for_each(|time_ms| *time_ms = self.ledger.time_ms);
         self.rolled_back.insert(wallet.account_id);
         self.restart_wallet(index);
+        self.wallets[index].inputs.push(Input::RecordCopy);
     }
 
     /// Restarts the ledger from `earlier`. Answers that have arrived stay, though they can describe lost blocks.
@@ -419,6 +421,9 @@ impl World {
                 to_answer(self.ledger.locate_output(*sequence, excluded_positions))
             }
             Request::FindNotices(nullifiers) => self.ledger.find_outputs(nullifiers),
+            &Request::FindFreeze { since_version } => {
+                Answer::Freeze { was_frozen: self.ledger.accounts[&account_id].freeze_time_ms >= Some(since_version) }
+            }
             Request::ImportFirstCircuit => {
                 let payments = self.ledger.accounts[&account_id].first_circuit_payments.iter().cloned();
                 Answer::FirstCircuit(Box::new(FirstCircuitHistory {

@@ -4,7 +4,7 @@ use super::{Selection, combine_tables, decode_row, list_context_answers, split_s
 use crate::banks::reject_response;
 use crate::{Banks, Result};
 use septet_api::reads::{ContextContent, ContextRead, ReadResponse, SHARE_COUNT, Table};
-use septet_crypto::{FreezeRoot, FreezeUpdate};
+use septet_crypto::FreezeUpdate;
 use septet_ledger::Height;
 use septet_ledger::view::{LedgerStatus, PublicParameters};
 use std::time::Duration;
@@ -18,10 +18,8 @@ pub struct StatusQuery {
     pub min_note_count: u64,
     /// The parameters that the wallet has.
     pub parameters: Option<PublicParameters>,
-    /// The version and the root of the freeze list that the wallet has.
-    pub freeze_list: Option<(u64, FreezeRoot)>,
-    /// Whether to fetch the changes even if they have led back to the same root. Banks see it.
-    pub requires_changes: bool,
+    /// The version of the freeze list that the wallet has.
+    pub freeze_version: u64,
 }
 
 /// The newest state that three banks have.
@@ -29,16 +27,14 @@ pub struct StatusQuery {
 pub struct StatusUpdate {
     /// The newest of their certified checkpoints.
     pub status: LedgerStatus,
-    /// The changes of the freeze list, if its root has changed or the query requires them.
+    /// The changes of the freeze list.
     pub freeze_update: Option<FreezeUpdate>,
 }
 
 impl Banks {
     /// Returns the newest state. The request shows the wallet's versions, so the session must carry no payment.
     pub async fn fetch_status_update(&self, query: &StatusQuery) -> Result<StatusUpdate> {
-        let (since_version, known_root) = query.freeze_list.unzip();
-        let known_root = known_root.filter(|_| !query.requires_changes);
-        let table = Table::FreezeUpdate { since_version: since_version.unwrap_or_default(), known_root };
+        let table = Table::FreezeUpdate { since_version: query.freeze_version, known_root: None };
         let selections = [Selection::for_single_row(table, Duration::ZERO)];
         let known_hash = query.parameters.as_ref().map(PublicParameters::compute_hash);
         let read =

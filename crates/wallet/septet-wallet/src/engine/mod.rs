@@ -50,6 +50,7 @@ pub(crate) struct Activity {
     /// The last of them, until an operation commits or a scan ends.
     pub last_failure: Option<WalletError>,
     pub attempt_count: usize,
+    pub is_revoking: bool,
     pub has_due_reads: bool,
     /// The number of receipts that are on their way to a payee's hosts.
     pub delivery_count: usize,

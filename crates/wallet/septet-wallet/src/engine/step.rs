@@ -78,7 +78,7 @@ impl Store {
     pub fn load(profile: &Profile, settings: Settings, mut records: Records, mut lock: Option<Lock>) -> Result<Self> {
         let mut state = DriverState::read(&records)?;
         if let Some(lock) = &mut lock {
-            if !lock.has_known_records() && !std::mem::replace(&mut state.may_lack_operations, true) {
+            if !lock.has_known_records() && !std::mem::replace(&mut state.may_be_copy, true) {
                 records.write_records(vec![state.to_write()])?;
             }
             lock.adopt_records();
@@ -202,6 +202,7 @@ impl Store {
         let restarts = restarts.filter(|restart| restart.number > account.get_restart_count());
         let mut inputs: Vec<_> = restarts.map(Input::ApplyRestart).collect();
         if !std::mem::replace(&mut self.is_online, true) {
+            inputs.extend(std::mem::take(&mut self.state.may_be_copy).then_some(Input::RecordCopy));
             for (key, value) in self.records.list_records(Partition::UNWATCHED_REQUESTS)? {
                 inputs.push(Input::WatchRequest(decode_value(&value)?));
                 writes.push((Partition::UNWATCHED_REQUESTS, key, None));
@@ -320,6 +321,9 @@ impl Store {
             summary.failure.get_or_insert(WalletError::Frozen);
         }
         let sync_count = output.events.iter().filter(|event| matches!(event, Event::Synced)).count() as u64;
+        if sync_count > 0 {
+            engine.network.record_complete_scan();
+        }
         let status = self.get_status();
         engine.status.send_if_modified(|previous| std::mem::replace(previous, status) != status);
         output.events.into_iter().for_each(|event| self.notify_waiters(event, &summary.own_receipts));
@@ -330,6 +334,7 @@ impl Store {
             activity.last_failure.take_if(|_| summary.has_progress || sync_count > 0);
             activity.last_failure = summary.failure.or(activity.last_failure.take());
             activity.attempt_count = self.account.as_ref().map_or(0, |account| account.get_balance().attempt_count);
+            activity.is_revoking = self.account.as_ref().is_some_and(|account| account.get_balance().is_revoking);
             activity.has_due_reads = self.account.as_ref().is_some_and(Account::has_due_reads);
             activity.delivery_count = delivery_count;
             activity.delivery_failure = summary.delivery_failure.or(activity.delivery_failure.take());

@@ -188,21 +188,6 @@ impl Wallet {
         self.apply_input(Input::Acknowledge(id)).await
     }
 
-    /// Stores all unpaid `instructions` durably, or none. Each then ends in an event of the feed, unless it is already
-    /// paid: the result has those payments, by the instruction's id.
-    pub async fn start_payments(&self, instructions: Vec<Instruction>) -> Result<BTreeMap<PaymentId, SentPayment>> {
-        let ids = instructions.iter().map(|instruction| instruction.id).collect();
-        let (mut outcomes, mut payments) = (self.queue_payments(ids, Input::Pay(instructions)).await?, BTreeMap::new());
-        while let Ok((id, outcome)) = outcomes.try_recv() {
-            match outcome {
-                Outcome::Paid(paid) => _ = payments.insert(id, paid.payment),
-                Outcome::Refused(error) => return Err(error),
-                Outcome::Failed(_) => {}
-            }
-        }
-        Ok(payments)
-    }
-
     /// Stops a pending payment, which can still end as paid.
     pub async fn cancel_payment(&self, id: PaymentId) -> Result<()> {
         self.apply_input(Input::Cancel(id)).await
@@ -254,7 +239,6 @@ impl Wallet {
         // The ids depend on all earlier payments, including those of other copies and of the first circuit.
         let had_pending_payments = self.get_status().pending_count > 0;
         let prepare = async {
-            self.request_operation_search().await?;
             self.update_balance(SyncOptions::default()).await?;
             self.get_shared_network().fetch_circuit(false).await?;
             self.wait_for_pending_payments().await

@@ -96,6 +96,13 @@ impl Wallet {
         self.wait_for_outcome(id, None).await.map(drop)
     }
 
+    /// Returns when no payment that a lost copy of the wallet had submitted can commit any more, and the feed has those
+    /// that did. It waits through any failures of the network. Without a sign of another copy it returns at once.
+    pub async fn revoke_other_attempts(&self) -> Result<()> {
+        self.apply_input(Input::RevokeAttempts).await?;
+        self.engine.wait_until(u64::MAX, |activity, _| !activity.is_revoking).await
+    }
+
     /// Like [`Self::cancel_payment`] for each of `ids`, in one step, so that none starts while another is cancelled.
     pub async fn cancel_payments(&self, ids: Vec<PaymentId>) -> Result<()> {
         let prepare = |draft: &mut Draft<'_>| {

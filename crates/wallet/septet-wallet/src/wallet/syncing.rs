@@ -20,9 +20,6 @@ const LISTENER_SYNC_INTERVAL: Duration = Duration::from_secs(10);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 const DEFAULT_MAX_SCAN_COUNT: u64 = 65_536;
-/// The search for other copies' operations costs in proportion to the outputs since the last one. Up to this many, a
-/// sync makes it without any sign of another copy.
-const MAX_ROUTINE_SEARCH_COUNT: u64 = 4_096;
 
 /// What a sync does beyond the usual.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,7 +28,7 @@ pub struct SyncOptions {
     pub scans_outputs: bool,
     /// If a mailbox has lost messages, a sync scans a ledger of up to this many outputs anyway. The default is 65,536.
     pub max_scan_count: Option<u64>,
-    /// Asks the banks for the payments of all open requests and for the operations of other copies, without any sign of them.
+    /// Asks the banks for the payments of all open requests, without any sign that a mailbox has lost them.
     pub is_full: bool,
 }
 
@@ -193,32 +190,15 @@ impl Wallet {
         Ok(())
     }
 
-    /// Makes the next [`Self::update_balance`] look for the operations of other copies, as it does after a sign of one.
-    pub(super) async fn request_operation_search(&self) -> Result<()> {
-        let prepare = |draft: &mut Draft<'_>| {
-            draft.store.state.may_lack_operations = true;
-            Ok(())
+    /// Returns when the wallet has every operation that its copies had made before this call.
+    async fn find_operations(&self, failure_count: u64) -> Result<()> {
+        let start = |draft: &mut Draft<'_>| {
+            draft.store.state.may_lack_operations = false;
+            draft.inputs.push(Input::Sync);
+            Ok(draft.engine.activity.borrow().sync_count)
         };
-        self.engine.run_command(Vec::new(), prepare).await
-    }
-
-    /// Returns when the wallet has every operation that its copies had made before this call, if there is a sign of
-    /// another copy, or if the ledger has gained at most `max_routine_count` outputs since the last search.
-    async fn find_operations(&self, failure_count: u64, note_count: u64, max_routine_count: Option<u64>) -> Result<()> {
-        let start = move |draft: &mut Draft<'_>| {
-            let state = &draft.store.state;
-            let new_count = note_count.saturating_sub(state.searched_note_count);
-            let is_due = state.may_lack_operations || !state.is_complete || Some(new_count) <= max_routine_count;
-            draft.inputs.extend(is_due.then_some(Input::Sync));
-            Ok(is_due.then(|| draft.engine.activity.borrow().sync_count))
-        };
-        let Some(sync_count) = self.engine.run_command(Vec::new(), start).await? else { return Ok(()) };
-        self.engine.wait_for_reads(failure_count, |activity| activity.sync_count > sync_count).await?;
-        let finish = move |draft: &mut Draft<'_>| {
-            (draft.store.state.may_lack_operations, draft.store.state.searched_note_count) = (false, note_count);
-            Ok(())
-        };
-        self.engine.run_command(Vec::new(), finish).await
+        let sync_count = self.engine.run_command(Vec::new(), start).await?;
+        self.engine.wait_for_reads(failure_count, |activity| activity.sync_count > sync_count).await
     }
 
     /// Updates the freeze status, and returns the ledger's time and its number of outputs.
@@ -250,8 +230,7 @@ impl Wallet {
             if !is_listening {
                 self.apply_input(Input::CheckNotices).await?;
             }
-            let max_routine_count = if options.is_full { u64::MAX } else { MAX_ROUTINE_SEARCH_COUNT };
-            self.find_operations(failure_count, note_count, Some(max_routine_count)).await
+            self.find_operations(failure_count).await
         };
         tokio::try_join!(read_mailboxes, self.receive_public_notes())?;
         if options.is_full || self.get_status().unscanned_count > 0 {
@@ -342,7 +321,6 @@ impl Wallet {
             self.poll_mailboxes(is_direct).await
         };
         let sync_periodically = async {
-            self.request_operation_search().await?;
             let mut result = self.run_sync(SyncOptions::default(), true).await;
             loop {
                 let has_failed = result.is_err();
@@ -365,8 +343,12 @@ impl Wallet {
 
     /// Does the part of a sync that the long polls leave.
     async fn refresh_listener(&self) -> Result<()> {
-        let (failure_count, (time_ms, note_count)) = (self.engine.get_failure_count(), self.read_context().await?);
-        tokio::try_join!(self.receive_public_notes(), self.find_operations(failure_count, note_count, None))?;
+        let (failure_count, (time_ms, _)) = (self.engine.get_failure_count(), self.read_context().await?);
+        let find_operations = async {
+            let has_other_copy = self.engine.read_store(|store| Ok(store.state.may_lack_operations)).await?;
+            if has_other_copy { self.find_operations(failure_count).await } else { Ok(()) }
+        };
+        tokio::try_join!(self.receive_public_notes(), find_operations)?;
         let finish = move |draft: &mut Draft<'_>| {
             draft.store.state.synced_time_ms = Some(time_ms);
             Ok(())

@@ -1,0 +1,8 @@
+# A cancelled payment can commit after a restart that lost blocks
+
+Status: open, and impossible with at most two faulty banks
+
+A wallet cancels a submitted payment by consuming its state, and reports that once five banks have certified the operation. A restart loses a certified block only if five banks have lost their disks. The state is then unspent again, and anyone
+who kept the submission can send it before the wallet next runs. The wallet cannot prevent that, because its only means is the operation that was lost. Waiting an hour for the anchor to expire would avoid it, at the price of an hour for every cancellation.
+
+At its next start the wallet consumes the state again, or records the payment in its history. `known_issue_cancellation_survives_lost_blocks` shows it.
