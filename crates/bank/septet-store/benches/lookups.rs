@@ -19,10 +19,10 @@ use septet_ledger::{
 use septet_store::{BaseSource, LocalDisk, Store, StoreOptions, build_base, link_base};
 use std::{fs, path::PathBuf, sync::Arc, time::Instant};
 
-/// The base state's keys are in the next level.
+/// The base state's keys are in the next level. The low levels end one below it.
 const MAX_FILTERED_LEVEL: u8 = 5;
 /// Each block becomes one run of level 0, and four runs of a level become one of the next.
-const BLOCK_COUNT: u64 = 4u64.pow(MAX_FILTERED_LEVEL as u32 + 1) - 1;
+const BLOCK_COUNT: u64 = 4u64.pow(MAX_FILTERED_LEVEL as u32) - 1;
 /// The filter of their keys has exactly 12 bits per key, as a large one has.
 const PAYMENTS_PER_BLOCK: u64 = 64;
 const PAYMENTS_PER_QUERY: usize = 50;
@@ -77,8 +77,8 @@ fn main() -> Result<()> {
     }
     let names = fs::read_dir(&directory)?.map(|entry| Ok(entry?.file_name())).collect::<Result<Vec<_>>>()?;
     let run_count = names.iter().filter(|name| name.as_encoded_bytes().starts_with(b"keys.")).count();
-    // Levels 4 and 5 have 4 and 16 partitions.
-    ensure!(run_count == 3 * (4 + 4 + 16), "run_count is {run_count}, expected three runs in each partition");
+    // Level 4 has 4 partitions.
+    ensure!(run_count == 3 * (4 + 4), "run_count is {run_count}, expected three runs in each partition");
     println!("{run_count} runs with filters, after {:.0?}", start.elapsed());
 
     measure_lookups("unspent", &store, bodies.by_ref().take(payment_count), PaymentCheck::Admissible)?;

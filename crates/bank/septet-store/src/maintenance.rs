@@ -1,11 +1,17 @@
 //! Snapshots, compaction and writeback. Each has its own thread, so a long compaction never delays a snapshot.
 
 use crate::{
-    disk::BACKGROUND_SYNC_SIZE, error::Result, index::Index, manifest::Snapshot, segmented_file::SegmentedFile,
+    disk::BACKGROUND_SYNC_SIZE,
+    error::Result,
+    index::{ALL_LEVELS, Index, LARGE_LEVELS, SMALL_LEVELS},
+    manifest::Snapshot,
+    segmented_file::SegmentedFile,
     tables::Tables,
 };
+use itertools::Itertools as _;
 use parking_lot::Mutex;
 use std::{
+    ops::RangeInclusive,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -13,11 +19,15 @@ use std::{
     thread::{self, JoinHandle},
 };
 
+/// The source levels of each compaction thread. Large merges run in parallel, and never delay a small one.
+const COMPACTION_LEVELS: [RangeInclusive<u8>; 4] = [SMALL_LEVELS, LARGE_LEVELS, LARGE_LEVELS, LARGE_LEVELS];
+
 pub(crate) struct Maintenance {
     shared: Arc<SharedState>,
     use_background_threads: bool,
     snapshot_thread: Option<JoinHandle<()>>,
-    compaction_thread: Option<JoinHandle<()>>,
+    /// By [`COMPACTION_LEVELS`].
+    compaction_threads: [Option<JoinHandle<()>>; COMPACTION_LEVELS.len()],
     writeback_thread: Option<JoinHandle<()>>,
 }
 
@@ -30,7 +40,13 @@ struct SharedState {
 impl Maintenance {
     pub fn new(tables: Arc<Tables>, use_background_threads: bool) -> Self {
         let shared = Arc::new(SharedState { tables, array_sync_lock: Mutex::default(), is_cancelled: false.into() });
-        Self { shared, use_background_threads, snapshot_thread: None, compaction_thread: None, writeback_thread: None }
+        Self {
+            shared,
+            use_background_threads,
+            snapshot_thread: None,
+            compaction_threads: Default::default(),
+            writeback_thread: None,
+        }
     }
 
     pub fn is_writing_snapshot(&self) -> bool {
@@ -54,10 +70,18 @@ impl Maintenance {
         Ok(())
     }
 
+    /// Starts one more thread at most, so that it has claimed its runs before the next call looks for work.
     pub fn start_compaction_if_needed(&mut self) {
-        if !is_running(&self.compaction_thread) && self.shared.list_indexes().into_iter().any(Index::needs_compaction) {
-            join_thread(&mut self.compaction_thread);
-            self.compaction_thread = self.start_task(SharedState::compact_indexes);
+        let thread_levels = if self.use_background_threads { &COMPACTION_LEVELS[..] } else { &[ALL_LEVELS] };
+        let idle_threads =
+            thread_levels.iter().enumerate().filter(|&(index, _)| !is_running(&self.compaction_threads[index]));
+        let has_due_merge = |(_, levels): &(usize, &RangeInclusive<u8>)| {
+            self.shared.list_indexes().iter().any(|index| index.has_due_merge((*levels).clone()))
+        };
+        let due_thread = idle_threads.dedup_by(|left, right| left.1 == right.1).find(has_due_merge);
+        if let Some((index, levels)) = due_thread.map(|(index, levels)| (index, levels.clone())) {
+            join_thread(&mut self.compaction_threads[index]);
+            self.compaction_threads[index] = self.start_task(move |shared| shared.compact_indexes(levels));
         }
     }
 
@@ -86,7 +110,7 @@ impl Drop for Maintenance {
     fn drop(&mut self) {
         self.shared.is_cancelled.store(true, Ordering::Relaxed);
         join_thread(&mut self.snapshot_thread);
-        join_thread(&mut self.compaction_thread);
+        self.compaction_threads.iter_mut().for_each(join_thread);
         join_thread(&mut self.writeback_thread);
     }
 }
@@ -130,11 +154,12 @@ impl SharedState {
         self.tables.commit_changes(Some(snapshot), changes)
     }
 
-    fn compact_indexes(&self) -> Result<()> {
+    fn compact_indexes(&self, levels: RangeInclusive<u8>) -> Result<()> {
         loop {
             let mut changes = Vec::new();
             for index in self.list_indexes() {
-                changes.extend(index.merge_runs(&self.is_cancelled)?.map(|change| (index, change)));
+                changes
+                    .extend(index.merge_runs_from(levels.clone(), &self.is_cancelled)?.map(|change| (index, change)));
             }
             if changes.is_empty() {
                 return Ok(());

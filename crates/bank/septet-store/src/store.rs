@@ -25,8 +25,8 @@ pub struct StoreOptions {
     /// Growth of the block log between two snapshots. The overlays and the replay after a restart are bounded by
     /// about five times this much.
     pub snapshot_interval_bytes: u64,
-    /// The highest index level whose filters are kept in memory, at 1.5 bytes per key. A lookup reads one page for
-    /// all higher levels. Levels 0 to 6 hold at most 4 billion keys, and each level less a quarter as many.
+    /// The highest index level whose filters are kept in memory, at 1.5 bytes per key. A lookup reads one or two
+    /// pages for all higher levels. Levels 0 to 5 hold 2 billion keys at most, and level 6 is empty from 4 billion keys on.
     pub max_filtered_level: u8,
     /// Entries and blocks between two certified snapshots. Five banks can sign one only if they have the same value.
     pub certified_snapshot_interval: u64,

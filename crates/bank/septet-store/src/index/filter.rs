@@ -2,11 +2,12 @@
 
 use super::{Key, Partition};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
 
 /// Gives a false-positive rate of about 0.4%, and of 0.6% for nullifiers, whose keys all have the same lowest bit.
 const BITS_PER_KEY: u64 = 12;
 
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize)]
 #[repr(align(64))]
 struct FilterBlock([u64; 8]);
 
@@ -16,7 +17,19 @@ struct FilterBlock([u64; 8]);
 pub(super) struct Filter {
     /// Number of leading bits that all keys share.
     prefix_bits: u32,
+    #[borsh(deserialize_with = "deserialize_blocks")]
     blocks: Vec<FilterBlock>,
+}
+
+/// Allocates once, where Borsh would copy the growing vector many times. The frame's checksum covers the count.
+fn deserialize_blocks(reader: &mut impl io::Read) -> io::Result<Vec<FilterBlock>> {
+    let block_count = u32::deserialize_reader(reader)? as usize;
+    let (mut blocks, mut bytes) = (Vec::with_capacity(block_count), [0; size_of::<FilterBlock>()]);
+    for _ in 0..block_count {
+        reader.read_exact(&mut bytes)?;
+        blocks.push(FilterBlock(std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]))));
+    }
+    Ok(blocks)
 }
 
 impl Filter {

@@ -3,6 +3,8 @@
 //! The index has no log of its own. The store's manifest lists the runs that were complete at one block, and the
 //! block log refills the overlay from there.
 
+#[cfg(test)]
+mod benchmark;
 mod compaction;
 mod filter;
 mod overlay;
@@ -10,11 +12,13 @@ mod page;
 mod partition;
 mod repair;
 mod run;
+mod run_cache;
 mod run_set;
 mod run_writer;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use compaction::{ALL_LEVELS, LARGE_LEVELS, SMALL_LEVELS};
 pub(crate) use partition::Partition;
 pub(crate) use repair::{DamagedRun, IndexScan};
 pub(crate) use run::RunDescriptor;

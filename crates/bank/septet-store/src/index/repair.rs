@@ -53,6 +53,8 @@ pub(crate) struct IndexScan {
 /// A run with pages that cannot be read.
 pub(crate) struct DamagedRun {
     run: Arc<Run>,
+    file: Arc<File>,
+    first_keys: Arc<Vec<Key>>,
     pub pages: Vec<usize>,
 }
 
@@ -65,14 +67,14 @@ impl Index {
     pub fn scan_pages(&self, scan: &mut IndexScan) -> Result<bool> {
         let Some(file_name) = scan.file_names.last() else { return Ok(false) };
         if let Some(run) = self.find_run(|run| run.descriptor.file_name == *file_name && !run.is_damaged()) {
-            let pages = scan.next_page..run.first_keys.len().min(scan.next_page + STEP_PAGE_COUNT);
+            let pages = scan.next_page..run.count_pages().min(scan.next_page + STEP_PAGE_COUNT);
             scan.next_page = pages.end;
-            if !run.list_damaged_pages(pages.clone()).is_empty() {
+            if !run.list_damaged_pages(pages.clone())?.is_empty() {
                 run.mark_damaged();
             } else if !pages.is_empty() {
                 return Ok(true);
-            } else if !run.has_valid_metadata() {
-                rewrite_metadata(&run.file, &run.descriptor, self.key_kind)?;
+            } else if !run.has_valid_metadata()? {
+                rewrite_metadata(&*run.get_file()?, &run.descriptor, self.key_kind)?;
             }
         }
         scan.file_names.pop();
@@ -85,15 +87,16 @@ impl Index {
     }
 
     /// Reads the whole of a marked run.
-    pub fn find_damaged_run(&self) -> Option<DamagedRun> {
-        let run = self.find_run(|run| run.is_damaged())?;
-        Some(DamagedRun { pages: run.list_damaged_pages(0..run.first_keys.len()), run })
+    pub fn find_damaged_run(&self) -> Result<Option<DamagedRun>> {
+        let Some(run) = self.find_run(|run| run.is_damaged()) else { return Ok(None) };
+        let (file, first_keys) = (run.get_file()?, run.get_first_keys()?);
+        Ok(Some(DamagedRun { pages: run.list_damaged_pages(0..run.count_pages())?, run, file, first_keys }))
     }
 
     /// Returns the keys of `page` in a run of unique keys. It holds all of them whose value no other run has.
-    pub fn get_page_keys(&self, DamagedRun { run, .. }: &DamagedRun, page: usize) -> RangeInclusive<Key> {
+    pub fn get_page_keys(&self, DamagedRun { run, first_keys, .. }: &DamagedRun, page: usize) -> RangeInclusive<Key> {
         let last_key = *run.descriptor.partition.get_key_range().end();
-        run.first_keys[page]..=run.first_keys.get(page + 1).map_or(last_key, |next_key| next_key - 1)
+        first_keys[page]..=first_keys.get(page + 1).map_or(last_key, |next_key| next_key - 1)
     }
 
     /// Rewrites `page` of a run of unique keys from all `entries` of the index within its keys and the run's values.
@@ -148,13 +151,13 @@ impl DamagedRun {
 
     /// Rewrites the damaged pages from all sorted `entries` of the run.
     pub fn rewrite_all_pages(&self, entries: impl Iterator<Item = IndexEntry>) -> Result<()> {
-        self.rewrite_pages(0..self.run.first_keys.len(), entries)
+        self.rewrite_pages(0..self.first_keys.len(), entries)
     }
 
     /// Syncs the run and removes its mark, once every damaged page has been rewritten.
     pub fn finish_repair(self) -> Result<()> {
-        self.run.file.sync_data()?;
-        report_repair(&self.run.file);
+        self.file.sync_data()?;
+        report_repair(&self.file);
         self.run.remove_mark()
     }
 
@@ -165,12 +168,12 @@ impl DamagedRun {
         for page in pages.clone() {
             while entries.next_if(|&entry| builder.try_push(entry)).is_some() {}
             let mut bytes = Vec::new();
-            let has_first_key = builder.flush_page(&mut bytes) == Some(self.run.first_keys[page]);
+            let has_first_key = builder.flush_page(&mut bytes) == Some(self.first_keys[page]);
             if !has_first_key || (page + 1 == pages.end && entries.peek().is_some()) {
-                return Err(self.run.file.report_corruption(format!("the ledger's entries do not fit page {page}")));
+                return Err(self.file.report_corruption(format!("the ledger's entries do not fit page {page}")));
             }
             if self.pages.contains(&page) {
-                self.run.file.write_at((page * PAGE_SIZE) as u64, &bytes)?;
+                self.file.write_at((page * PAGE_SIZE) as u64, &bytes)?;
             }
         }
         Ok(())
@@ -179,22 +182,25 @@ impl DamagedRun {
 
 impl Run {
     /// A page that the disk cannot read is damaged too.
-    fn list_damaged_pages(&self, pages: Range<usize>) -> Vec<usize> {
+    fn list_damaged_pages(&self, pages: Range<usize>) -> Result<Vec<usize>> {
+        let (file, first_keys) = (self.get_file()?, self.get_first_keys()?);
         let is_intact = |pages: Range<usize>| {
-            let bytes = self.file.read_bytes((pages.start * PAGE_SIZE) as u64, pages.len() * PAGE_SIZE);
-            let is_valid = |(page, index)| Page::parse(page, self.first_keys.get(index)).is_some();
+            let bytes = file.read_bytes((pages.start * PAGE_SIZE) as u64, pages.len() * PAGE_SIZE);
+            let is_valid = |(page, index)| Page::parse(page, first_keys.get(index)).is_some();
             bytes.as_ref().is_ok_and(|bytes| bytes.chunks(PAGE_SIZE).zip(pages).all(is_valid))
         };
         let groups = pages.clone().step_by(STEP_PAGE_COUNT).map(|start| start..pages.end.min(start + STEP_PAGE_COUNT));
-        groups.filter(|group| !is_intact(group.clone())).flatten().filter(|&page| !is_intact(page..page + 1)).collect()
+        let pages = groups.filter(|group| !is_intact(group.clone())).flatten();
+        Ok(pages.filter(|&page| !is_intact(page..page + 1)).collect())
     }
 
-    fn has_valid_metadata(&self) -> bool {
+    fn has_valid_metadata(&self) -> Result<bool> {
+        let file = self.get_file()?;
         let first_keys_range = self.descriptor.first_keys_range.clone();
-        let filter_range = first_keys_range.end..self.file.get_size().unwrap_or(0).max(first_keys_range.end);
-        [first_keys_range, filter_range].into_iter().all(|range| {
-            let frame = self.file.read_bytes(range.start, (range.end - range.start) as usize);
+        let filter_range = first_keys_range.end..file.get_size().unwrap_or(0).max(first_keys_range.end);
+        Ok([first_keys_range, filter_range].into_iter().all(|range| {
+            let frame = file.read_bytes(range.start, (range.end - range.start) as usize);
             frame.is_ok_and(|frame| has_valid_checksum(&frame))
-        })
+        }))
     }
 }

@@ -3,7 +3,7 @@
 use super::{Key, Partition, RunDescriptor, run::Run};
 use crate::error::Result;
 use rayon::prelude::*;
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 /// A lookup with more page reads than this spreads them over the thread pool.
 const SERIAL_READ_LIMIT: usize = 128;
@@ -17,11 +17,28 @@ impl RunSet {
     }
 
     pub fn remove(&mut self, descriptor: &RunDescriptor) {
-        self.0.entry(descriptor.partition).or_default().retain(|run| run.descriptor != *descriptor);
+        let runs = self.0.entry(descriptor.partition).or_default();
+        runs.extract_if(.., |run| run.descriptor == *descriptor).for_each(|run| run.pin_file());
+        if runs.is_empty() {
+            self.0.remove(&descriptor.partition);
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Arc<Run>> {
         self.0.values().flatten()
+    }
+
+    /// Returns the partitions within `levels` that overlap `keys`, by level and then by prefix.
+    pub fn list_partitions(
+        &self,
+        levels: RangeInclusive<u8>,
+        keys: RangeInclusive<Key>,
+    ) -> impl Iterator<Item = (&Partition, &Vec<Arc<Run>>)> {
+        let top_level = self.0.last_key_value().map_or(0, |(partition, _)| partition.level);
+        let levels = levels.take_while(move |&level| level <= top_level);
+        levels.flat_map(move |level| {
+            self.0.range(Partition::for_key(level, *keys.start())..=Partition::for_key(level, *keys.end()))
+        })
     }
 
     /// Sets `values[i]` for each `keys[i]` that a run contains.

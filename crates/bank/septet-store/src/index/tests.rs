@@ -17,7 +17,7 @@ fn build_index(key_kind: KeyKind, entries: &[IndexEntry], batch_size: usize, max
     let index = Index::open(&directory, "test", key_kind, Vec::new(), max_filtered_level)?;
     for batch in entries.chunks(batch_size) {
         index.apply_change(index.write_sealed_overlay()?);
-        while let Some(change) = index.merge_runs(&AtomicBool::new(false))? {
+        while let Some(change) = index.merge_runs_from(ALL_LEVELS, &AtomicBool::new(false))? {
             index.apply_change(change).iter().try_for_each(|name| directory.remove_file(name))?;
         }
         index.seal_overlay();
@@ -30,7 +30,7 @@ fn build_index(key_kind: KeyKind, entries: &[IndexEntry], batch_size: usize, max
 fn finds_every_key_in_partitioned_levels() -> Result<()> {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let entries: Vec<_> = (0..30_000).map(|value| IndexEntry { key: rng.random(), value }).collect();
-    let index = build_index(KeyKind::Unique, &entries, 20, 5)?;
+    let index = build_index(KeyKind::Unique, &entries, 20, 6)?;
     assert_eq!(index.list_runs().iter().filter(|run| run.partition.level == 5).count(), 16);
 
     let keys: Vec<_> = entries.iter().flat_map(|entry| [entry.key, entry.key ^ (1 << 60)]).collect();
@@ -39,24 +39,93 @@ fn finds_every_key_in_partitioned_levels() -> Result<()> {
     Ok(())
 }
 
-/// As after a year, the index has 47 times as many keys as its levels with filters can hold.
-#[test]
-fn reads_about_one_page_per_lookup_beyond_the_filtered_levels() -> Result<()> {
-    const BATCH_SIZE: usize = 250;
+fn create_random_entries(count: u64) -> Vec<IndexEntry> {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-    // The last batches stay in the overlays, and each filtered level has three runs.
-    let entry_count = BATCH_SIZE * (47 * 64 + 63 + 2);
-    let entries: Vec<_> = (0..entry_count as u64).map(|value| IndexEntry { key: rng.random(), value }).collect();
-    let index = build_index(KeyKind::Unique, &entries, BATCH_SIZE, 2)?;
-    assert_eq!(index.list_runs().iter().filter(|run| run.partition.level <= 2).count(), 9);
+    (0..count).map(|value| IndexEntry { key: rng.random(), value }).collect()
+}
 
-    let absent_keys: Vec<Key> = (0..100_000).map(|_| rng.random()).collect();
-    let read_count = index.contents.read().runs.probe_filters(&absent_keys).len();
-    println!("{read_count} page reads for 100,000 lookups in {} runs", index.list_runs().len());
-    assert!((100_000..110_000).contains(&read_count), "read_count is {read_count}");
-    let sample = entries.iter().step_by(7);
-    let values = index.find_values(&Vec::from_iter(sample.clone().map(|entry| entry.key)))?;
-    assert!(values.into_iter().eq(sample.map(|entry| Some(entry.value))));
+fn assert_finds_entries<'a>(index: &Index, entries: impl Iterator<Item = &'a IndexEntry>) -> Result<()> {
+    let pairs = entries.flat_map(|entry| [(entry.key, Some(entry.value)), (entry.key ^ 1, None)]);
+    let (keys, expected): (Vec<_>, Vec<_>) = pairs.unzip();
+    assert!(index.find_values(&keys)? == expected);
+    Ok(())
+}
+
+/// In tests, the lower tier holds 65,536 keys. It is empty or full in turn once the upper tier exists.
+#[test]
+fn reads_about_one_page_per_lookup_and_tier_beyond_the_filtered_levels() -> Result<()> {
+    const BATCH_SIZE: u64 = 250;
+    for (spill_count, tier_count) in [(3, 1), (47, 2)] {
+        // The last batches stay in the overlays, and each of the low levels has three runs.
+        let entries = create_random_entries(BATCH_SIZE * (spill_count * 64 + 63 + 2));
+        let index = build_index(KeyKind::Unique, &entries, BATCH_SIZE as usize, 3)?;
+        assert_eq!(index.list_runs().iter().filter(|run| run.partition.level <= 3).count(), 9);
+
+        let absent_keys = Vec::from_iter(entries.iter().take(50_000).map(|entry| entry.key.reverse_bits()));
+        let read_count = index.contents.read().runs.probe_filters(&absent_keys).len();
+        assert!((tier_count * 50_000..tier_count * 50_000 + 5_000).contains(&read_count), "read_count is {read_count}");
+        assert_finds_entries(&index, entries.iter().step_by(7))?;
+    }
+    Ok(())
+}
+
+/// Merging every spill with all keys, as a single tier needs, would write each key 24 times in the unfiltered levels.
+#[test]
+fn bounds_the_rewrites_of_the_tiers_with_concurrent_merges() -> Result<()> {
+    let entries = create_random_entries(48 * 16_000);
+    let directory = Directory::new(Arc::new(MemoryDisk::default()));
+    let index = Index::open(&directory, "test", KeyKind::Unique, Vec::new(), 1)?;
+    let written_count = AtomicU64::new(0);
+    let merge_all = || -> Result<()> {
+        while let Some(change) = index.merge_runs_from(ALL_LEVELS, &AtomicBool::new(false))? {
+            written_count.fetch_add(change.added.iter().map(|run| run.descriptor.entry_count).sum(), Ordering::Relaxed);
+            index.apply_change(change).iter().try_for_each(|name| directory.remove_file(name))?;
+        }
+        Ok(())
+    };
+    for batch in entries.chunks(4_000) {
+        index.insert_entries(batch.to_vec());
+        index.seal_overlay();
+        index.apply_change(index.write_sealed_overlay()?);
+        std::thread::scope(|scope| {
+            let threads = [(); 3].map(|()| scope.spawn(merge_all));
+            assert_finds_entries(&index, entries[..=batch[0].value as usize].iter().step_by(997))?;
+            threads.into_iter().try_for_each(|thread| thread.join().unwrap())
+        })?;
+    }
+    merge_all()?;
+    assert!(written_count.into_inner() < 9 * entries.len() as u64);
+    assert_eq!(index.list_runs().iter().map(|run| run.entry_count).sum::<u64>(), entries.len() as u64);
+    assert_finds_entries(&index, entries.iter().step_by(7))
+}
+
+#[test]
+fn reads_a_removed_run_whose_descriptor_has_left_the_cache() -> Result<()> {
+    let entries = create_random_entries(40_000);
+    let index = build_index(KeyKind::Unique, &entries, 1_000, 0)?;
+    let old_runs = index.contents.read().runs.clone();
+    let change = RunChange { added: Vec::new(), source: RunSource::Runs(index.list_runs()) };
+    index.apply_change(change).iter().try_for_each(|name| index.directory.remove_file(name))?;
+    let (keys, mut values) = (Vec::from_iter(entries[..30_000].iter().map(|entry| entry.key)), vec![None; 30_000]);
+    old_runs.find_values(&keys, &mut values)?;
+    assert!(values.into_iter().eq((0..30_000).map(Some)));
+    Ok(())
+}
+
+#[test]
+fn never_misses_a_key_because_of_a_damaged_first_key_on_the_disk() -> Result<()> {
+    let mut entries = create_random_entries(2_000);
+    entries.sort_unstable();
+    for (page, first_key) in (0..7).flat_map(|page| [(page, 0), (page, Key::MAX), (page, entries[700].key)]) {
+        let directory = Directory::new(Arc::new(MemoryDisk::default()));
+        let partition = Partition { level: 1, prefix: 0 };
+        let mut writer = RunWriter::create(&directory, "test.0".into(), KeyKind::Unique, partition, 2_000)?;
+        entries.iter().try_for_each(|&entry| writer.push(entry))?;
+        let descriptor = writer.finish()?;
+        let offset = descriptor.first_keys_range.start + 13 + 16 * page;
+        directory.open_file("test.0")?.write_at(offset, &first_key.to_le_bytes())?;
+        assert_finds_entries(&Index::open(&directory, "test", KeyKind::Unique, vec![descriptor], 0)?, entries.iter())?;
+    }
     Ok(())
 }
 
@@ -64,7 +133,7 @@ fn reads_about_one_page_per_lookup_beyond_the_filtered_levels() -> Result<()> {
 fn merges_each_partition_with_the_runs_without_filters() -> Result<()> {
     let mut rng = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let entries: Vec<_> = (0..30_000).map(|value| IndexEntry { key: rng.random(), value }).collect();
-    let index = build_index(KeyKind::Unique, &entries, 8, 4)?;
+    let index = build_index(KeyKind::Unique, &entries, 8, 5)?;
     let mut runs = index.list_runs();
     runs.retain(|run| run.partition.level > 4);
     for entry in &entries[..1_000] {

@@ -47,7 +47,7 @@ impl Reader {
     /// Repairs the marked runs of the tag index, up to the first whose notes cannot be read at present.
     pub fn repair_tags(&self) -> Result<()> {
         let tables = self.get_tables();
-        while let Some(run) = tables.tags.find_damaged_run() {
+        while let Some(run) = tables.tags.find_damaged_run()? {
             let positions = Vec::from_iter(tables.tags.list_value_ranges(&run));
             match run_with_access(|| tables.read_tag_entries(positions)) {
                 Err(StoreError::HistoryUnavailable { .. } | StoreError::DamagedHistory { .. }) => break,
@@ -59,9 +59,9 @@ impl Reader {
     }
 
     /// Returns the repair of a marked run of the key index, if there is one.
-    pub fn start_key_repair(&self) -> Option<KeyRepair> {
+    pub fn start_key_repair(&self) -> Result<Option<KeyRepair>> {
         let tables = self.get_tables();
-        Some(KeyRepair { run: tables.keys.find_damaged_run()?, tables })
+        Ok(tables.keys.find_damaged_run()?.map(|run| KeyRepair { run, tables }))
     }
 }
 

@@ -31,7 +31,7 @@ fn list_runs(disk: &MemoryDisk) -> Vec<String> {
 
 fn repair_indexes(reader: &Reader, peer: &TestBank) {
     reader.repair_tags().unwrap();
-    while let Some(mut repair) = reader.start_key_repair() {
+    while let Some(mut repair) = reader.start_key_repair().unwrap() {
         while let queries = repair.list_queries()
             && !queries.is_empty()
         {

@@ -87,7 +87,7 @@ pub(super) async fn repair_indexes<E: Environment>(context: &E, services: &Servi
     }
     loop {
         let reader = reader.clone();
-        let start_repair = move || reader.repair_tags().map(|()| reader.start_key_repair());
+        let start_repair = move || reader.repair_tags().and_then(|()| reader.start_key_repair());
         let Some(mut repair) = run_blocking(context, start_repair).await? else { return Ok(()) };
         while let queries = repair.list_queries()
             && !queries.is_empty()
