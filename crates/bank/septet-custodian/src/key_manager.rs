@@ -4,14 +4,13 @@
 //! Every step depends only on the ledger and the keyring, so a restart at any point is safe. A custodian that
 //! restarts after dealing may deal again. The ledger keeps whichever dealing it orders first.
 
-use super::{CurrentShare, CustodianSettings, Keyring};
-use anyhow::{Context, Result, bail, ensure};
+use super::month_shares::{MonthShares, ShareRecovery};
+use super::{CurrentMonthShares, CurrentShare, CustodianSettings, Keyring};
+use anyhow::{Context, Result, ensure};
 use septet_crypto::{BankId, Month};
 use septet_escrow::{Dealing, DealingContext, DecryptionKey, KeyShare};
 use septet_evidence::{ApprovedKeys, LedgerSource, fetch_month_keys, fetch_resolutions};
-use septet_ledger::view::{
-    CertifiedKeyState, CertifiedMonthKeys, CompletedEpoch, GetEntries, GetRules, GetStatus, KeyState,
-};
+use septet_ledger::view::{CertifiedKeyState, CertifiedMonthKeys, CompletedEpoch, GetRules, GetStatus, KeyState};
 use septet_ledger::{BankAction, Operation, Rejection, RuleVersion, SignedAction, format_month};
 use septet_link::{Environment, run_blocking};
 use septet_messages::validator::ValidatorClient;
@@ -27,8 +26,9 @@ pub(super) struct KeyManager<E> {
     settings: CustodianSettings,
     validator: ValidatorClient,
     workers: WorkerPool,
-    keyring: Arc<dyn Keyring>,
+    recovery: ShareRecovery,
     share: CurrentShare,
+    month_shares: CurrentMonthShares,
     certified: Option<Arc<CertifiedMonthKeys>>,
     dealing: Option<(DealingContext, Operation)>,
 }
@@ -41,8 +41,10 @@ impl<E: Environment> KeyManager<E> {
         workers: WorkerPool,
         keyring: Arc<dyn Keyring>,
         share: CurrentShare,
+        month_shares: CurrentMonthShares,
     ) -> Self {
-        Self { context, settings, validator, workers, keyring, share, certified: None, dealing: None }
+        let recovery = ShareRecovery { bank: settings.bank, validator: validator.clone(), keyring };
+        Self { context, settings, validator, workers, recovery, share, month_shares, certified: None, dealing: None }
     }
 
     pub async fn follow_ledger(mut self) -> Infallible {
@@ -64,7 +66,7 @@ impl<E: Environment> KeyManager<E> {
         }
         let dealing_result = self.deal_open_sharing(&certified, time_ms).await;
         // A restored backup can bring a replaced key back at any time, also while this bank cannot deal.
-        let (keyring, bank) = (self.keyring.clone(), self.settings.bank);
+        let (keyring, bank) = (self.recovery.keyring.clone(), self.settings.bank);
         let destroy_keys = move || destroy_replaced_keys(&*keyring, &certified.epochs.key_state, bank);
         dealing_result.and(run_blocking(&self.context, destroy_keys).await)
     }
@@ -114,7 +116,9 @@ impl<E: Environment> KeyManager<E> {
                 }
                 metrics::gauge!("septet_custodian_bad_dealings").set(bad_dealers.len() as f64);
                 metrics::gauge!("septet_custodian_is_epoch_open").set(u8::from(open.is_some()));
-                self.certified = Some(Arc::new(update));
+                let update = Arc::new(update);
+                *self.month_shares.lock() = Some(Arc::new(MonthShares::new(update.clone(), self.recovery.clone())));
+                self.certified = Some(update);
             }
         }
         let certified = self.certified.clone().context("the validator returned no key state")?;
@@ -140,32 +144,11 @@ impl<E: Environment> KeyManager<E> {
             return Ok(());
         }
         self.set_share(None);
-        self.set_share(Some(self.recover_share(current).await?));
+        self.set_share(Some(self.recovery.recover_share(&self.context, current).await?));
         let epoch = current.key_set.epoch;
         metrics::gauge!("septet_custodian_key_epoch").set(epoch.0);
         tracing::info!(%epoch, "recovered the key share");
         Ok(())
-    }
-
-    /// Decrypts this bank's share of the escrow key or of a monthly key.
-    async fn recover_share(&self, current: &CompletedEpoch) -> Result<KeyShare> {
-        let (bank, epoch, keyring) = (self.settings.bank, current.key_set.epoch, self.keyring.clone());
-        let is_receiver =
-            |key: &DecryptionKey| key.get_encryption_key() == current.context.encryption_keys[bank.to_index()];
-        let Some(key) = run_blocking(&self.context, move || keyring.list_keys()).await?.into_iter().find(is_receiver)
-        else {
-            bail!(
-                "the decryption key of epoch {epoch} is missing; `septet key restore` restores it from a backup, and \
-                 a new operator gets its share from the next resharing"
-            );
-        };
-        let query = GetEntries { sequences: current.dealing_sequences.clone(), certified_checkpoint: None };
-        let entries = self.validator.query(query).await?.entries.into_iter();
-        let dealings = Vec::from_iter(entries.filter_map(|entry| entry.operation.into_dealing()));
-        let context = current.context.clone();
-        let share = run_blocking(&self.context, move || KeyShare::recover(&context, &dealings, bank, &key)).await?;
-        ensure!(*share.get_key_set() == current.key_set, "the validator's dealings do not give the certified key set");
-        Ok(share)
     }
 
     /// Deals the key of `month`, or the escrow key if that is `None`.
@@ -201,9 +184,9 @@ impl<E: Environment> KeyManager<E> {
         let approved = ApprovedKeys::derive(genesis, &fetch_resolutions(&self.validator).await?)?;
         let is_approved = approved.encryption_keys_by_epoch.get(epoch.0 as usize) == Some(&context.encryption_keys);
         ensure!(is_approved, "five banks have not approved the encryption keys of epoch {epoch}");
-        // A monthly share exists only while it is dealt, so the number of months does not affect the start time.
+        // A monthly share is recovered only when it is needed, so the number of months does not affect the start time.
         let share = match month.map(|month| certified.month_keys.find_sharing(&certified.epochs.key_state, month)) {
-            Some(Some(sharing)) => Some(Arc::new(self.recover_share(&sharing).await?)),
+            Some(Some(sharing)) => Some(Arc::new(self.recovery.recover_share(&self.context, &sharing).await?)),
             Some(None) => None,
             None => self.share.lock().clone(),
         };

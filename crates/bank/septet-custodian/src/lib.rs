@@ -5,6 +5,7 @@
 
 mod key_manager;
 mod keyring;
+mod month_shares;
 mod scheduler;
 mod share_service;
 
@@ -26,6 +27,9 @@ const ASYNC_THREAD_COUNT: usize = 2;
 
 /// The share of the newest completed key epoch, once it is recovered.
 type CurrentShare = Arc<Mutex<Option<Arc<KeyShare>>>>;
+
+/// The newest certified key state, once it is known.
+type CurrentMonthShares = Arc<Mutex<Option<Arc<month_shares::MonthShares>>>>;
 
 /// The identity and the addresses of a custodian.
 #[derive(Clone, Debug)]
@@ -96,10 +100,16 @@ pub async fn start<E: Environment>(
     );
     let workers =
         WorkerPool::new(context.child("workers"), key.clone(), &settings.worker_addresses, descriptor.worker_key);
-    let share = CurrentShare::default();
+    let (share, month_shares) = (CurrentShare::default(), CurrentMonthShares::default());
 
-    let service =
-        ShareService::new(context.child("shares"), &settings, validator.clone(), share.clone(), before_signing);
+    let service = ShareService::new(
+        context.child("shares"),
+        &settings,
+        validator.clone(),
+        share.clone(),
+        month_shares.clone(),
+        before_signing,
+    );
     let service = Arc::new(service);
     let console_keys = committee.get_members().each_ref().map(|bank| bank.console_key);
     let handle_request = move |caller, request| service.clone().handle_request(caller, request);
@@ -114,5 +124,5 @@ pub async fn start<E: Environment>(
     let is_connected = move |key: &_| server.callers.contains(key);
     septet_config::require_incoming_connections(committee, settings.bank, Role::Custodian, is_connected);
 
-    match KeyManager::new(context, settings, validator, workers, keyring, share).follow_ledger().await {}
+    match KeyManager::new(context, settings, validator, workers, keyring, share, month_shares).follow_ledger().await {}
 }

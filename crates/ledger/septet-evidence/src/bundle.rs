@@ -57,7 +57,7 @@ impl BundleHeader {
     }
 }
 
-fn extend_committees(mut committees: CommitteeChain, changes: Vec<ChainLink>) -> Result<CommitteeChain> {
+pub(crate) fn extend_committees(mut committees: CommitteeChain, changes: Vec<ChainLink>) -> Result<CommitteeChain> {
     committees.extend(changes).context("a committee change in the bundle is invalid")?;
     Ok(committees)
 }

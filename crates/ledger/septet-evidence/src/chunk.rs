@@ -3,7 +3,7 @@
 use crate::order::verify_entries;
 use crate::{Row, VerifiedOrder};
 use anyhow::{Context, Result, ensure};
-use septet_crypto::{BankId, QUORUM};
+use septet_crypto::{BankId, EscrowPoint, QUORUM};
 use septet_escrow::{
     CHUNK_SIZE, ChunkError, ChunkHeader, ChunkTargets, EscrowKeySet, ResultSecretKey, SealedChunk, SignedShareChunk,
     VerifiedShares, combine_shares,
@@ -63,8 +63,19 @@ impl VerifiedOrder {
             chunk_index,
             chunk_digest: self.get_disclosure().chunk_digests[chunk_index as usize],
         };
-        let signers = self.list_keys(bank, |member| member.custodian_key);
-        let mut results = signers.iter().rev().map(|signer| signed.verify(&expected_header, targets, key_set, signer));
+        self.verify_signed_chunk(&expected_header, targets, key_set, signed)
+    }
+
+    /// Verifies `signed` under each custodian key that the bank of `expected_header` has had since the order.
+    pub(crate) fn verify_signed_chunk(
+        &self,
+        expected_header: &ChunkHeader,
+        targets: &ChunkTargets,
+        key_set: &EscrowKeySet,
+        signed: &SignedShareChunk,
+    ) -> Result<VerifiedShares, ChunkError> {
+        let signers = self.list_keys(expected_header.bank, |member| member.custodian_key);
+        let mut results = signers.iter().rev().map(|signer| signed.verify(expected_header, targets, key_set, signer));
         let is_signed = |result: &Result<_, _>| !matches!(result, Err(ChunkError::InvalidSignature));
         results.find(is_signed).unwrap_or(Err(ChunkError::InvalidSignature))
     }
@@ -79,8 +90,19 @@ impl VerifiedOrder {
         sealed: &SealedChunk,
         result_key: &ResultSecretKey,
     ) -> Option<JudgedChunk> {
+        JudgedChunk::open(sealed, result_key, |signed| self.verify_shares(chunk, key_set, bank, signed))
+    }
+}
+
+impl JudgedChunk {
+    /// Opens `sealed`, and returns it with the result of `verify` if its bank has provably signed it.
+    pub fn open(
+        sealed: &SealedChunk,
+        result_key: &ResultSecretKey,
+        verify: impl FnOnce(&SignedShareChunk) -> Result<VerifiedShares, ChunkError>,
+    ) -> Option<Self> {
         let signed = result_key.open_chunk(sealed).ok()?;
-        match self.verify_shares(chunk, key_set, bank, &signed) {
+        match verify(&signed) {
             Ok(shares) => Some(JudgedChunk { signed, verified: Some(shares) }),
             Err(ChunkError::BadShares) => Some(JudgedChunk { signed, verified: None }),
             Err(ChunkError::WrongHeader | ChunkError::InvalidSignature) => None,
@@ -90,8 +112,12 @@ impl VerifiedOrder {
 
 /// Decrypts the verified `entries` of a chunk with the first five of `shares`.
 pub(crate) fn decrypt_rows(entries: &[ProvenEntry], shares: &[VerifiedShares]) -> Result<Vec<Row>> {
+    Row::decrypt_targets(entries, &combine_quorum(shares)?)
+}
+
+/// Returns the secret of each target from the first five of `shares`.
+pub(crate) fn combine_quorum(shares: &[VerifiedShares]) -> Result<Vec<EscrowPoint>> {
     let quorum = shares.first_chunk::<QUORUM>();
     let quorum = quorum.with_context(|| format!("{} banks sent valid shares, expected {QUORUM}", shares.len()))?;
-    let secrets = combine_shares(quorum.each_ref()).context("the shares are not of five banks in one key epoch")?;
-    Row::decrypt_targets(entries, &secrets)
+    combine_shares(quorum.each_ref()).context("the shares are not of five banks in one key epoch")
 }

@@ -1,4 +1,5 @@
-//! The recipient's side of reveal and identify orders, as `docs/protocol/disclosure.md` specifies it.
+//! The recipient's side of the orders that disclose, as `docs/protocol/disclosure.md` specifies it. A [`Tracer`] finds the
+//! targets of statements and balance inquiries.
 //!
 //! A [`Collector`] pulls sealed share chunks from the seven custodians into a *sealed bundle*, a file that only the
 //! recipient's key can read. [`open_bundle`] turns it into an *evidence bundle*, which [`verify_bundle`] checks from
@@ -15,6 +16,7 @@ mod order;
 mod row;
 mod sealed_bundle;
 mod summary;
+mod tracing;
 
 pub use bundle::{BundleHeader, BundleReport, ChunkEvidence, open_bundle, verify_bundle};
 pub use chunk::is_target_of;
@@ -27,3 +29,8 @@ pub use order::{ApprovedKeys, VerifiedOrder, has_successor_since};
 pub use row::{Row, format_time, is_control_character};
 pub use sealed_bundle::{RecordKey, SealedBundle, check_sealed_bundle};
 pub use summary::{BankSummary, Summary};
+pub use tracing::{
+    AccountStatement, Balances, CollectedStatement, MAX_TRACED_OPERATIONS, MonthTracingKeys, SealedStatement,
+    Statement, StatementBundle, StatementRow, StatementRowKind, TooManyOperations, Trace, TraceChunk, Tracer,
+    TracingTargets, VerifiedStatement, list_traced_months,
+};

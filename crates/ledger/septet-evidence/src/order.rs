@@ -1,12 +1,12 @@
 //! Verification of a committed order, and of its approvals, from the genesis alone.
 
 use anyhow::{Context, Result, bail, ensure};
-use septet_crypto::{BANK_COUNT, BankId, OrderId, PublicKey};
+use septet_crypto::{AccountId, BANK_COUNT, BankId, OrderId, PublicKey};
 use septet_escrow::{EncryptionKey, ResultPublicKey};
 use septet_ledger::view::{ProvenEntries, ProvenEntry};
 use septet_ledger::{
     ApprovedOrder, BankDescriptor, Committee, CommitteeChain, Disclosure, Genesis, LedgerEntry, Member, Operation,
-    ResolutionAction,
+    OrderAction, ResolutionAction, StatementScope,
 };
 use std::collections::BTreeMap;
 
@@ -88,18 +88,27 @@ impl ApprovedKeys {
     }
 }
 
-/// A reveal or identify order whose commit certificate and five approvals have been checked.
+/// An order that discloses something, and whose commit certificate and five approvals have been checked.
 #[derive(Clone, Debug)]
 pub struct VerifiedOrder {
     pub(crate) committees: CommitteeChain,
     order_id: OrderId,
     order: ApprovedOrder,
     entry: LedgerEntry,
+    traced_accounts: Vec<AccountId>,
 }
 
 impl VerifiedOrder {
-    /// Verifies `proof`: the replacements of approval keys that precede the order, and then the order.
+    /// Verifies `proof`: the replacements of approval keys that precede the order, and then a reveal or identify order.
     pub fn verify(committees: &CommitteeChain, proof: &ProvenEntries) -> Result<Self> {
+        let verified = Self::verify_any_kind(committees, proof)?;
+        let (content, kind) = (&verified.order.content, verified.order.content.get_kind());
+        ensure!(content.get_disclosure().is_some(), "the order's kind is {kind}, expected reveal or identify");
+        Ok(verified)
+    }
+
+    /// Like [`Self::verify`], and also admits the orders that trace accounts.
+    pub fn verify_any_kind(committees: &CommitteeChain, proof: &ProvenEntries) -> Result<Self> {
         let genesis = committees.get_genesis();
         verify_entries(committees, proof).context("the order is not committed")?;
         let is_ascending = proof.entries.is_sorted_by(|left, right| left.entry.sequence < right.entry.sequence);
@@ -113,9 +122,13 @@ impl VerifiedOrder {
         order.verify_approvals(keys.get_approval_keys(entry)).context("the order is not approved")?;
         ensure!(order.content.ledger_id == genesis.get_ledger_id(), "the order is of another ledger");
         order.content.validate()?;
-        let kind = order.content.get_kind();
-        ensure!(order.content.get_disclosure().is_some(), "the order's kind is {kind}, expected reveal or identify");
+        let (kind, traced_accounts) = (order.content.get_kind(), order.content.list_traced_accounts());
+        ensure!(
+            order.content.get_disclosure().is_some() || traced_accounts.is_some(),
+            "an order of kind {kind} discloses nothing"
+        );
         Ok(Self {
+            traced_accounts: traced_accounts.into_iter().flatten().collect(),
             committees: committees.clone(),
             order_id: order.content.compute_id(),
             order: order.clone(),
@@ -143,8 +156,18 @@ impl VerifiedOrder {
         &self.entry
     }
 
-    /// Returns the order's chunk digests and recipients.
-    pub fn get_disclosure(&self) -> &Disclosure {
+    /// Returns the accounts that the order traces, in ascending order.
+    pub fn get_traced_accounts(&self) -> &[AccountId] {
+        &self.traced_accounts
+    }
+
+    /// Returns the accounts and the period of a statement order.
+    pub fn get_statement_scope(&self) -> Option<&StatementScope> {
+        if let OrderAction::Statement(scope) = &self.order.content.action { Some(scope) } else { None }
+    }
+
+    /// Returns the chunk digests and recipients of the result of [`Self::verify`].
+    pub(crate) fn get_disclosure(&self) -> &Disclosure {
         self.order.content.get_disclosure().expect("verification admits only reveal and identify orders")
     }
 
@@ -162,7 +185,7 @@ impl VerifiedOrder {
     }
 
     /// Returns the number of chunks.
-    pub fn count_chunks(&self) -> u32 {
+    pub(crate) fn count_chunks(&self) -> u32 {
         self.get_disclosure().chunk_digests.len() as u32
     }
 }

@@ -41,7 +41,10 @@ pub struct Summary {
 
 impl Summary {
     pub(crate) fn new(order: &VerifiedOrder) -> Self {
-        let missing_chunk_count = order.count_chunks();
+        Self::with_counts(order.get_disclosure().target_count, order.count_chunks())
+    }
+
+    pub(crate) fn with_counts(target_count: u32, missing_chunk_count: u32) -> Self {
         let banks = BankId::ALL.map(|bank| BankSummary {
             bank,
             valid_chunk_count: 0,
@@ -49,7 +52,7 @@ impl Summary {
             sealed_chunk_count: 0,
             missing_chunk_count,
         });
-        Self { target_count: order.get_disclosure().target_count, completed_target_count: 0, banks }
+        Self { target_count, completed_target_count: 0, banks }
     }
 
     /// Returns the banks that signed at least one bad share.

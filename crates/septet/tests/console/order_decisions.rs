@@ -18,7 +18,7 @@ use septet_ledger::{
 use septet_link::{Client, TokioContext};
 use septet_messages::{
     console::{SignedStatement, Statement, StatementKind},
-    custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest},
+    custodian::{CustodianProtocol, CustodianRequest, CustodianResponse, ShareRecipient, ShareRefusal, ShareRequest},
     worker::{SubmitError, WorkerPool},
 };
 use septet_process::BankConnection;
@@ -996,9 +996,15 @@ fn gives_a_successor_neither_the_results_nor_the_decisions_of_its_predecessor() 
         let custodian_key = directory.get_committee().get_bank(to_bank(2)).custodian_key;
         let custodian =
             Client::<CustodianProtocol>::new(context, key, directory.config.custodian.listen, custodian_key);
-        let refusal = retry_until_ok(async || match custodian.call(request.clone(), TIMEOUT).await {
-            Ok(Err(refusal)) if refusal != ShareRefusal::LedgerUnavailable => Ok(refusal),
-            response => Err(format!("{response:?}")),
+        let refusal = retry_until_ok(async || {
+            match custodian
+                .call(CustodianRequest::Shares(request.clone()), TIMEOUT)
+                .await
+                .map(CustodianResponse::into_chunk)
+            {
+                Ok(Err(refusal)) if refusal != ShareRefusal::LedgerUnavailable => Ok(refusal),
+                response => Err(format!("{response:?}")),
+            }
         })
         .await;
         let name = consoles.get_maker(2).get_order(order_id).await?.banks.remove(0).name;

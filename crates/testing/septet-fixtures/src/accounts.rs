@@ -19,18 +19,21 @@ pub const ACCOUNT_VERSION: u8 = 2;
 /// The same for the sweep circuit.
 pub const SWEEP_VERSION: u8 = 3;
 
-/// Commits the opening of a ceremony for a tiny circuit with `input_count` public inputs, and returns the resolution
-/// that adds it.
-pub fn open_test_ceremony(ledger: &mut impl TestLedger, circuit_version: u8, input_count: usize) -> Operation {
+/// Returns a tiny circuit with `input_count` public inputs, and its hash.
+pub fn create_test_circuit(circuit_version: u8, input_count: usize) -> (CircuitParameters, Digest) {
     let create_row = |variable| [(); 3].map(|()| LinearCombination(vec![(variable, Scalar::from(1))]));
     let (input_variable_count, variable_count) = (input_count + 1, input_count + 2);
     let rows = (0..variable_count).map(create_row).collect();
     let system = ConstraintSystem { input_variable_count, variable_count, rows };
     let trapdoor = Trapdoor::generate(&mut rand_chacha::ChaCha20Rng::seed_from_u64(circuit_version.into()));
     let (circuit, _) = CircuitParameters::encode_proving_key(&generate_circuit_test_parameters(&system, &trapdoor));
-    let opening = ResolutionAction::OpenCeremony { circuit_version, circuit_hash: system.compute_hash() };
-    ledger.assert_accepted(&ledger.create_resolution(opening));
-    let circuit = CircuitParameters { circuit_version, ..circuit };
+    (CircuitParameters { circuit_version, ..circuit }, system.compute_hash())
+}
+
+/// Commits the opening of a ceremony for [`create_test_circuit`], and returns the resolution that adds the circuit.
+pub fn open_test_ceremony(ledger: &mut impl TestLedger, circuit_version: u8, input_count: usize) -> Operation {
+    let (circuit, circuit_hash) = create_test_circuit(circuit_version, input_count);
+    ledger.assert_accepted(&ledger.create_resolution(ResolutionAction::OpenCeremony { circuit_version, circuit_hash }));
     ledger.create_resolution(ResolutionAction::AddCircuit { circuit, transcript_hash: Digest::default() })
 }
 

@@ -11,6 +11,7 @@ use septet_account::Receipt;
 use septet_api::reads::{ReadRequest, ReadResponse};
 use septet_crypto::{BankId, SealedBytes, SigningKey, decode, encode};
 use septet_escrow::{BadShareEvidence, Dealing};
+use septet_evidence::{SealedStatement, Trace};
 use septet_first_circuit::{Importer, WalletFile};
 use septet_ledger::{
     AccountBody, CertifiedRestart, ChainLink, CommitCertificate, Operation, Payment, ProvenOperation, SweepBody,
@@ -50,6 +51,8 @@ pub const DECODERS: &[Decoder] = &[
         ..describe_type::<ChainLink>("chain_link")
     },
     describe_type::<Dealing>("dealing"),
+    describe_type::<SealedStatement>("sealed_statement"),
+    describe_type::<Trace>("trace"),
     describe_type::<BadShareEvidence>("bad_share_evidence"),
     describe_type::<Receipt>("receipt"),
     describe_type::<SealedBytes>("wallet_envelope"),

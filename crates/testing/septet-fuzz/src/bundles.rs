@@ -6,16 +6,17 @@ use rand::SeedableRng as _;
 use rand_chacha::ChaCha8Rng;
 use septet_crypto::{BankId, KeyEpoch, OrderId};
 use septet_escrow::KeyShare;
-use septet_evidence::{RecordKey, Row, SealedBundle, open_bundle, verify_bundle};
+use septet_evidence::{RecordKey, Row, SealedBundle, StatementBundle, open_bundle, verify_bundle};
 use septet_fixtures::{derive_decryption_key, derive_link_key, derive_result_key};
 use septet_ledger::{
     BankAction, CommitteeChain, DisclosureTarget, Operation, Role, SignedAction,
-    view::{GetEntries, GetKeyState},
+    view::{GetEntries, GetKeyState, GetMonthKeys},
 };
 use tempfile::NamedTempFile;
 
 use crate::{
     Decoder,
+    generator::generate_value,
     ledger::{BANK, GENESIS, LEDGER},
 };
 
@@ -23,6 +24,8 @@ pub const EVIDENCE_DECODER: Decoder =
     Decoder { name: "evidence_bundle", check_input: check_evidence, generate_input: |_| EVIDENCE_BUNDLE.clone() };
 pub const SEALED_DECODER: Decoder =
     Decoder { name: "sealed_bundle", check_input: check_sealed, generate_input: |_| SEALED_BUNDLE.clone() };
+pub const STATEMENT_DECODER: Decoder =
+    Decoder { name: "statement_bundle", check_input: check_statement, generate_input: generate_statement };
 
 static SEALED_BUNDLE: LazyLock<Vec<u8>> = LazyLock::new(|| create_sealed_bundle().expect("the ledger has an order"));
 static EVIDENCE_BUNDLE: LazyLock<Vec<u8>> = LazyLock::new(|| open_sealed(&SEALED_BUNDLE).expect("the bundle is valid"));
@@ -44,6 +47,30 @@ fn check_evidence(input: &[u8]) -> bool {
 /// A sealed bundle that opens gives valid evidence.
 fn check_sealed(input: &[u8]) -> bool {
     open_sealed(input).inspect(|evidence| assert!(check_evidence(evidence))).is_some()
+}
+
+/// No bundle without attestations verifies, and every trace has chunks.
+fn check_statement(input: &[u8]) -> bool {
+    let Ok(bundle) = StatementBundle::from_bytes(input) else { return false };
+    assert!(bundle.to_bytes() == input && bundle.verify(&CommitteeChain::new(GENESIS.clone())).is_err());
+    std::hint::black_box(bundle.trace.list_chunks());
+    true
+}
+
+fn generate_statement(rng: &mut ChaCha8Rng) -> Vec<u8> {
+    let sequences = Vec::from_iter(LEDGER.entries.last().map(|(entry, _)| entry.sequence));
+    let bundle = StatementBundle {
+        changes: Vec::new(),
+        order_proof: LEDGER
+            .reader
+            .run_query(GetEntries { sequences, certified_checkpoint: None })
+            .expect("the entry exists"),
+        keys: LEDGER.reader.run_query(GetMonthKeys).expect("the ledger is certified"),
+        trace: generate_value(rng),
+        attestations: Default::default(),
+        shares: generate_value(rng),
+    };
+    bundle.to_bytes()
 }
 
 fn open_sealed(bundle: &[u8]) -> Option<Vec<u8>> {

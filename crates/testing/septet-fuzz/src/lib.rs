@@ -27,7 +27,8 @@ pub struct Decoder {
 }
 
 /// The decoders that open a store or verify a bundle, which takes milliseconds and megabytes.
-pub const LEDGER_DECODERS: &[Decoder] = &[store::DECODER, bundles::EVIDENCE_DECODER, bundles::SEALED_DECODER];
+pub const LEDGER_DECODERS: &[Decoder] =
+    &[store::DECODER, bundles::EVIDENCE_DECODER, bundles::SEALED_DECODER, bundles::STATEMENT_DECODER];
 
 /// Lists every decoder.
 pub fn list_decoders() -> Vec<Decoder> {

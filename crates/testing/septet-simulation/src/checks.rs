@@ -11,7 +11,9 @@ use septet_ledger::{
     Role, Sequence, view::ListEntries,
 };
 use septet_link::Client;
-use septet_messages::custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest};
+use septet_messages::custodian::{
+    CustodianProtocol, CustodianRequest, CustodianResponse, ShareRecipient, ShareRefusal, ShareRequest,
+};
 use septet_proof::TransitionInputs;
 use septet_store::MemoryDisk;
 
@@ -176,5 +178,9 @@ async fn request_shares(
         ProcessId::Custodian(bank).get_address(),
         COMMITTEES.get_newest().get_bank(bank).custodian_key,
     );
-    client.call(request.clone(), 10 * QUERY_TIMEOUT).await.ok()
+    client
+        .call(CustodianRequest::Shares(request.clone()), 10 * QUERY_TIMEOUT)
+        .await
+        .ok()
+        .map(CustodianResponse::into_chunk)
 }

@@ -10,17 +10,17 @@ from .committees import read_changes
 from .encoding import Reader, VerificationError, compute_hash, encode_list, require
 from .genesis import Genesis
 from .jubjub import Point
-from .key_state import PublicShares, read_certified_public_shares
+from .key_state import PublicShares, read_key_state
 from .operations import Order, OrderKind, Payment, Registration, Replacement, read_committed_operations
 from .rows import Row, Target, decrypt_row, encode_label
 from .shares import ChunkId, SignedChunk, combine_shares, get_proven_shares, read_signed_chunk
 from .signatures import QUORUM_SIZE, verify_quorum
+from .trace import CHUNK_SIZE
 
 MAGIC = b"septet-evidence-v1\n"
 CHAINED_MAGIC = b"septet-evidence-v2\n"
 MAX_FRAME_SIZE = 8 << 20
 MAX_TARGET_COUNT = 1_000_000
-CHUNK_SIZE = 1024
 
 
 @dataclass(frozen=True)
@@ -79,11 +79,15 @@ def read_approved_order(reader: Reader, genesis: Genesis) -> tuple[Entry, Order]
         raise VerificationError(f"entry {entry.sequence}, the last of order_proof, is not an order")
     approval_keys = get_approval_keys(genesis, replacements, entry.time_ms)
     verify_quorum("order", compute_hash("septet/order-approval/v1", order.order_id), order.approvals, approval_keys)
+    return entry, order
+
+
+def check_chunk_digests(order: Order) -> None:
+    require(order.scope is None, "the order is a statement order, expected reveal or identify")
     target_count, digest_count = order.target_count, len(order.chunk_digests)
     require(1 <= target_count <= MAX_TARGET_COUNT, f"target_count is {target_count}, expected 1 to {MAX_TARGET_COUNT}")
     chunk_count = (target_count + CHUNK_SIZE - 1) // CHUNK_SIZE
     require(digest_count == chunk_count, f"the order has {digest_count} chunk digests, expected {chunk_count}")
-    return entry, order
 
 
 def read_targets(reader: Reader, genesis: Genesis, order: Order, chunk_index: int) -> list[tuple[Entry, Target]]:
@@ -108,7 +112,7 @@ def read_secrets(
     reader: Reader, genesis: Genesis, header: Header, chunk_index: int, ephemeral_keys: Sequence[Point]
 ) -> tuple[list[Point], set[int]]:
     """Step 5. Return each target's secret, and the banks of the bad chunks."""
-    chunk_id = ChunkId(header.order.order_id, chunk_index, header.order.chunk_digests[chunk_index])
+    chunk_id = ChunkId(genesis.ledger_id, header.order.order_id, chunk_index, header.order.chunk_digests[chunk_index])
     time_ms = header.order_entry.time_ms
     valid_chunks = [read_signed_chunk(reader, genesis, chunk_id, time_ms) for _ in range(QUORUM_SIZE)]
     bad_chunks = reader.read_list(lambda reader: read_signed_chunk(reader, genesis, chunk_id, time_ms))
@@ -162,8 +166,9 @@ def verify_bundle(file: BinaryIO, genesis: Genesis) -> Evidence:
         genesis = read_changes(reader, genesis)
         reader.check_end()
     reader = read_frame(file)
-    header = Header(*read_approved_order(reader, genesis), read_certified_public_shares(reader, genesis))
+    header = Header(*read_approved_order(reader, genesis), read_key_state(reader, genesis)[0])
     reader.check_end()
+    check_chunk_digests(header.order)
     evidence = Evidence(header.order_entry, header.order, [], set())
     for chunk_index in range(len(header.order.chunk_digests)):
         try:

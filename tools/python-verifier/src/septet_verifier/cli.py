@@ -7,12 +7,13 @@ from dataclasses import asdict
 from pathlib import Path
 from typing import Any
 
-from .bundle import verify_bundle
+from .bundle import Evidence, verify_bundle
 from .committees import verify_certificate, verify_chain_file
 from .encoding import VerificationError, require
 from .genesis import Genesis, parse_genesis
 from .operations import Sweep
 from .receipts import verify_operation, verify_receipt
+from .statement_bundle import STATEMENT_MAGIC, StatementEvidence, verify_statement_bundle
 
 # Applies to a genesis, committee chain, certificate, receipt or operation. A bundle is read frame by frame.
 MAX_FILE_SIZE = 33 << 20
@@ -27,7 +28,9 @@ def build_parser() -> argparse.ArgumentParser:
     certificate.add_argument("--reference", type=str.upper, help="require this payment reference")
     certificate.add_argument("--operation-hash", metavar="HASH", type=str.lower, help="require this operation hash")
     certificate.set_defaults(build_report=build_certificate_report)
-    evidence = commands.add_parser("evidence", help="verify the evidence bundle of a reveal or identify order")
+    evidence = commands.add_parser(
+        "evidence", help="verify the evidence bundle of a reveal, identify or statement order"
+    )
     evidence.add_argument("path", metavar="FILE", type=Path, help="the evidence bundle")
     evidence.set_defaults(build_report=build_evidence_report)
     receipt = commands.add_parser("receipt", help="verify a payer's receipt")
@@ -77,7 +80,16 @@ def build_certificate_report(arguments: argparse.Namespace, genesis: Genesis) ->
 
 def build_evidence_report(arguments: argparse.Namespace, genesis: Genesis) -> dict[str, object]:
     with arguments.path.open("rb") as file:
-        evidence = verify_bundle(file, genesis)
+        if not file.peek(len(STATEMENT_MAGIC)).startswith(STATEMENT_MAGIC):
+            evidence = verify_bundle(file, genesis)
+            return describe_order(evidence, genesis) | {"rows": evidence.rows}
+        result = verify_statement_bundle(file.read(), genesis)
+    period = {"start_ms": result.scope.start_ms, "end_ms": result.scope.end_ms}
+    content = {"attesting_banks": result.attesting_banks, "accounts": result.statements}
+    return describe_order(result, genesis) | period | content
+
+
+def describe_order(evidence: Evidence | StatementEvidence, genesis: Genesis) -> dict[str, object]:
     order = evidence.order
     return {
         "order_id": order.order_id,
@@ -90,7 +102,6 @@ def build_evidence_report(arguments: argparse.Namespace, genesis: Genesis) -> di
         "approving_banks": list(order.approvals),
         "cheating_banks": sorted(evidence.cheating_banks),
         "currency": {"code": genesis.currency_code, "decimals": genesis.currency_decimals},
-        "rows": evidence.rows,
     }
 
 

@@ -15,6 +15,7 @@ from .signatures import read_signatures
 class OrderKind(IntEnum):
     REVEAL = 2
     IDENTIFY = 3
+    STATEMENT = 4
 
 
 @dataclass(frozen=True)
@@ -46,6 +47,15 @@ class Registration:
 
 
 @dataclass(frozen=True)
+class StatementScope:
+    """The period excludes `end_ms`."""
+
+    account_ids: list[bytes]
+    start_ms: int
+    end_ms: int
+
+
+@dataclass(frozen=True)
 class Order:
     order_id: bytes
     kind: OrderKind
@@ -54,6 +64,7 @@ class Order:
     document_hash: bytes
     target_count: int
     chunk_digests: list[bytes]
+    scope: StatementScope | None
     approvals: dict[int, bytes]
 
 
@@ -136,12 +147,16 @@ def read_order(reader: Reader, genesis: Genesis) -> Order:
     reader.read_array(32)  # details_hash
     reader.read_integer(8)  # deadline_ms
     kind = OrderKind(reader.read_variant("the order's kind", [kind.value for kind in OrderKind]))
-    target_count, chunk_digests = reader.read_integer(4), reader.read_arrays(32)
+    if kind == OrderKind.STATEMENT:
+        scope = StatementScope(reader.read_arrays(32), reader.read_integer(8), reader.read_integer(8))
+        target_count, chunk_digests = len(scope.account_ids), []
+    else:
+        scope, target_count, chunk_digests = None, reader.read_integer(4), reader.read_arrays(32)
     reader.read_list(Reader.read_bank)  # recipient banks
     reader.read_option(lambda reader: reader.read_array(32))  # court key
     order_id = compute_hash("septet/order/v1", reader.get_bytes_since(start_offset))
     approvals = read_signatures(reader)
-    return Order(order_id, kind, court, case_number, document_hash, target_count, chunk_digests, approvals)
+    return Order(order_id, kind, court, case_number, document_hash, target_count, chunk_digests, scope, approvals)
 
 
 def skip_endpoints(reader: Reader) -> None:

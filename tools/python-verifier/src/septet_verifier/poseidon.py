@@ -15,6 +15,8 @@ PARTIAL_ROUND_COUNTS = {3: 57, 5: 60}  # By width.
 ACCOUNT_ID_DOMAIN = 2
 NOTE_COMMITMENT_DOMAIN = 3
 ESCROW_KEYSTREAM_DOMAIN = 8
+TRACING_KEY_DOMAIN = 13
+BALANCE_PAD_DOMAIN = 16
 
 
 def generate_register_bits(width: int) -> Iterator[int]:

@@ -67,11 +67,17 @@ def derive_keystream(secret: Point) -> Sequence[int]:
     return permute_state([ESCROW_KEYSTREAM_DOMAIN, *secret.to_affine(), 0, 0])[1:]
 
 
-def decrypt_payment(entry: Entry, payment: Payment, secret: Point) -> PaymentRow:
+def decrypt_escrow(reference: str, ciphertext: Sequence[int], secret: Point) -> tuple[bytes, bytes, int]:
+    """Return the sender, the recipient and the amount of the payment `reference`."""
     keystream = derive_keystream(secret)[:3]
-    *accounts, amount = ((element - key) % P for element, key in zip(payment.ciphertext, keystream, strict=True))
-    require(amount < 1 << 64, f"the amount of payment {entry.reference} exceeds 64 bits")
+    *accounts, amount = ((element - key) % P for element, key in zip(ciphertext, keystream, strict=True))
+    require(amount < 1 << 64, f"the amount of payment {reference} exceeds 64 bits")
     sender, recipient = (encode_integer(account, 32) for account in accounts)
+    return sender, recipient, amount
+
+
+def decrypt_payment(entry: Entry, payment: Payment, secret: Point) -> PaymentRow:
+    sender, recipient, amount = decrypt_escrow(entry.reference, payment.ciphertext, secret)
     return PaymentRow(entry.reference, entry.time_ms, sender, recipient, amount, payment.withdrawal_amount)
 
 

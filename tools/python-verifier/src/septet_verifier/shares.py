@@ -15,6 +15,9 @@ LAGRANGE_SCALE = 360
 
 @dataclass(frozen=True)
 class ChunkId:
+    """`key_id` is the ledger's id for the escrow key, and the month's id for a monthly key."""
+
+    key_id: bytes
     order_id: bytes
     chunk_index: int
     chunk_digest: bytes
@@ -34,10 +37,10 @@ class SignedChunk:
 def read_signed_chunk(reader: Reader, genesis: Genesis, expected_id: ChunkId, order_time_ms: int) -> SignedChunk:
     """Read a `SignedChunk`, and verify that it is attributable to its bank."""
     start_offset = reader.offset
-    genesis.read_ledger_id(reader)
+    key_id = reader.read_array(32)
     order_id, epoch, bank = reader.read_array(32), reader.read_integer(4), reader.read_bank()
-    chunk_id = ChunkId(order_id, reader.read_integer(4), reader.read_array(32))
-    require(chunk_id == expected_id, f"bank {bank}'s shares are for another order or chunk")
+    chunk_id = ChunkId(key_id, order_id, reader.read_integer(4), reader.read_array(32))
+    require(chunk_id == expected_id, f"bank {bank}'s shares are for another order, key or chunk")
     shares = reader.read_arrays(64)
     share_digest = compute_hash("septet/share-chunk/v1", reader.get_bytes_since(start_offset))
     proof, signature = reader.read_array(64), reader.read_array(64)

@@ -1,5 +1,7 @@
 //! A ledger that executes with the real rules and certifies each block at once, with all banks' consensus keys.
 
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use septet_config::BankDirectory;
@@ -10,10 +12,11 @@ use septet_crypto::{
 use septet_escrow::{IdentityCiphertext, IdentityRecord};
 use septet_evidence::Row;
 use septet_ledger::execution::{Block, LedgerState, Outcome};
-use septet_ledger::view::{Query, QueryError, QueryResult};
+use septet_ledger::view::{Query, QueryError, QueryResult, TypedQuery};
 use septet_ledger::*;
-use septet_store::{MemoryDisk, Reader, Store, StoreOptions};
-use std::sync::Arc;
+use septet_store::{ArchiveOptions, Archiver, MemoryDisk, ObjectStorage, Reader, Store, StoreOptions};
+use std::{collections::BTreeMap, io, ops::Range, sync::Arc, time::Duration};
+use tokio::runtime::Handle;
 
 pub struct MockLedger {
     pub banks: Vec<BankDirectory>,
@@ -22,10 +25,34 @@ pub struct MockLedger {
     reader: Reader,
 }
 
+struct MemoryArchive {
+    objects: Mutex<BTreeMap<String, Bytes>>,
+    latency: Duration,
+    runtime: Handle,
+}
+
+impl ObjectStorage for MemoryArchive {
+    fn write_object(&self, name: &str, bytes: Bytes) -> io::Result<()> {
+        self.objects.lock().insert(name.into(), bytes);
+        Ok(())
+    }
+
+    fn start_read(&self, name: &str, range: Range<u64>) -> BoxFuture<'static, io::Result<Bytes>> {
+        let select_bytes =
+            |bytes: &Bytes| bytes.slice(bytes.len().min(range.start as usize)..bytes.len().min(range.end as usize));
+        let (result, _guard) = (self.objects.lock().get(name).map(select_bytes), self.runtime.enter());
+        tokio::time::sleep(self.latency).map(|()| Ok(result.ok_or(io::ErrorKind::NotFound)?)).boxed()
+    }
+
+    fn list_objects(&self, directory: &str) -> io::Result<Vec<String>> {
+        Ok(self.objects.lock().keys().filter(|name| name.starts_with(&format!("{directory}/"))).cloned().collect())
+    }
+}
+
 /// A committed target and the row that an order must disclose for it.
 pub type KnownTarget = (DisclosureTarget, Row);
 
-fn generate_element() -> FieldElement {
+pub fn generate_element() -> FieldElement {
     let mut bytes: [u8; 32] = rand::random();
     bytes[31] = 0;
     FieldElement::from_bytes(bytes).unwrap()
@@ -47,7 +74,19 @@ impl MockLedger {
     }
 
     pub fn answer_query(&self, query: Query) -> Result<QueryResult, QueryError> {
-        self.reader.answer(query)
+        self.reader.answer_from_archive(query)
+    }
+
+    /// Moves all but the last day to an archive whose reads take `latency`, and returns the number of segments.
+    pub fn archive_history(&self, latency: Duration, segment_size: u64) -> usize {
+        let storage = Arc::new(MemoryArchive { objects: Mutex::default(), latency, runtime: Handle::current() });
+        let options = ArchiveOptions { retention: Duration::from_secs(86_400), segment_size };
+        let mut archiver = Archiver::new(self.reader.clone(), storage, options);
+        (0..).take_while(|_| archiver.archive_segment().unwrap()).count()
+    }
+
+    pub fn run_query<Q: TypedQuery>(&self, query: Q) -> Q::Output {
+        Q::extract_output(self.answer_query(query.into()).unwrap()).unwrap()
     }
 
     pub fn certify_checkpoint(&self, checkpoint: Checkpoint) -> CertifiedCheckpoint {
@@ -170,6 +209,13 @@ impl MockLedger {
 
     pub fn build_order(&self, targets: &[KnownTarget], recipients: Recipients) -> Order {
         let disclosure = Disclosure::new(&targets.iter().map(|(target, _)| *target).collect::<Vec<_>>(), recipients);
+        self.build_action_order(match targets[0].0.label {
+            TargetLabel::Payment(_) => OrderAction::Reveal(disclosure),
+            TargetLabel::Account(_) => OrderAction::Identify(disclosure),
+        })
+    }
+
+    pub fn build_action_order(&self, action: OrderAction) -> Order {
         Order {
             ledger_id: self.genesis.get_ledger_id(),
             proposer: BankId::ALL[0],
@@ -177,10 +223,7 @@ impl MockLedger {
             document_hash: Digest(rand::random()),
             details_hash: Digest::default(),
             approval_deadline_ms: u64::MAX,
-            action: match targets[0].0.label {
-                TargetLabel::Payment(_) => OrderAction::Reveal(disclosure),
-                TargetLabel::Account(_) => OrderAction::Identify(disclosure),
-            },
+            action,
         }
     }
 

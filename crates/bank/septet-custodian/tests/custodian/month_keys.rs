@@ -10,16 +10,13 @@ fn count_months(network: &Network) -> usize {
     network.ledger.get_state().extension.month_keys.get_sharings().len()
 }
 
-fn run_query<Q: TypedQuery>(network: &Network, query: Q) -> Q::Output {
-    Q::extract_output(network.ledger.answer_query(query.into()).unwrap()).unwrap()
-}
-
 /// Returns the epoch of the share of `month` that `key` decrypts for `bank`, if it decrypts one.
 fn find_share_epoch(network: &Network, month: Month, bank: BankId, key: &DecryptionKey) -> Option<KeyEpoch> {
     let state = network.ledger.get_state();
     let sharing = state.extension.month_keys.find_sharing(&state.keys, month).unwrap();
     let query = GetEntries { sequences: sharing.dealing_sequences, certified_checkpoint: None };
-    let dealings = run_query(network, query).entries.into_iter().filter_map(|entry| entry.operation.into_dealing());
+    let dealings =
+        network.ledger.run_query(query).entries.into_iter().filter_map(|entry| entry.operation.into_dealing());
     let share = KeyShare::recover(&sharing.context, &Vec::from_iter(dealings), bank, key).ok()?;
     assert_eq!(share.get_key_set().public_key, *state.extension.month_keys.schedule.get_key(month)?.get_public_key());
     Some(share.get_key_set().epoch)
@@ -44,14 +41,14 @@ fn generates_the_first_month_before_the_escrow_key_and_the_next_without_two_bad_
         let bad_dealers = network.ledger.get_state().keys.bad_dealers.clone();
         assert_eq!(Vec::from_iter(bad_dealers.iter().map(|dealer| dealer.bank.get())), [2, 5]);
 
-        let mut certified = run_query(network, GetMonthSchedule);
+        let mut certified = network.ledger.run_query(GetMonthSchedule);
         assert_eq!(
             (certified.verify(network.ledger.get_committees()), certified.months.schedule.get_months().len()),
             (Ok(()), 2)
         );
         certified.months.schedule = MonthSchedule::default();
         assert_eq!(certified.verify(network.ledger.get_committees()), Err(AnswerError::NotCommitted("monthly keys")));
-        let forged = CertifiedMonthKeys { month_keys: MonthKeys::default(), ..run_query(network, GetMonthKeys) };
+        let forged = CertifiedMonthKeys { month_keys: MonthKeys::default(), ..network.ledger.run_query(GetMonthKeys) };
         assert_eq!(forged.verify(network.ledger.get_committees()), Err(AnswerError::NotCommitted("monthly keys")));
     });
 }

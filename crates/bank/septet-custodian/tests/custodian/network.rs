@@ -8,14 +8,18 @@ use septet_custodian::{self as custodian, CustodianSettings};
 use septet_devnet::{Devnet, DevnetOptions, PortReservation};
 use septet_escrow::{BadShareEvidence, SealedChunk, ShareChunk};
 use septet_evidence::{Collector, Event, Recipient, Row, Summary};
+use septet_fixtures::{ACCOUNT_VERSION, SWEEP_VERSION, create_test_circuit};
 use septet_ledger::view::{Query, QueryError, QueryResult};
 use septet_ledger::{
     CircuitParameters, DisclosureTarget, Operation, Recipients, Rejection, Role, TargetLabel, TestNetwork,
 };
 use septet_link::{Client, TokioContext, serve};
-use septet_messages::custodian::{CustodianProtocol, ShareRecipient, ShareRefusal, ShareRequest};
+use septet_messages::custodian::{
+    CustodianProtocol, CustodianRequest, CustodianResponse, ShareRecipient, ShareRefusal, ShareRequest,
+};
 use septet_messages::validator::{Request, Response, ValidatorClient, ValidatorProtocol};
 use septet_messages::worker::{WorkerProtocol, WorkerRequest, WorkerResponse};
+use septet_proof::{AccountInputs, Instance as _, SweepInputs};
 use std::{collections::BTreeMap, future::ready, path::PathBuf, sync::Arc, time::Duration};
 
 const TEST_TIMEOUT: Duration = Duration::from_secs(900);
@@ -81,6 +85,9 @@ pub fn run_test(test: impl AsyncFnOnce(&Network)) {
     let (directory, ports) = (tempfile::tempdir().unwrap(), PortReservation::acquire().unwrap());
     let circuit =
         CircuitParameters { circuit_version: 1, verifying_key: Vec::new(), proving_key_hash: Digest::default() };
+    let account_circuits = [(ACCOUNT_VERSION, AccountInputs::COUNT), (SWEEP_VERSION, SweepInputs::COUNT)];
+    let circuits =
+        [circuit].into_iter().chain(account_circuits.map(|(version, count)| create_test_circuit(version, count).0));
     let options = DevnetOptions {
         has_wallet_tls: false,
         service_base_port: None,
@@ -88,7 +95,7 @@ pub fn run_test(test: impl AsyncFnOnce(&Network)) {
         parameters: None,
         seed: None,
         edit_genesis: Box::new(|genesis| {
-            genesis.test_network = Some(TestNetwork { circuits: vec![circuit], base_state: None })
+            genesis.test_network = Some(TestNetwork { circuits: circuits.collect(), base_state: None })
         }),
         map_address: Box::new(|_, _, address| address),
     };
@@ -113,10 +120,14 @@ impl Network {
 
         let (ledger, faults) = (self.ledger.clone(), self.faults.clone());
         let answer_query = move |_, request| {
-            let Request::Query(query) = request else { return ready(Response::Forbidden) };
-            let mut answer = ledger.answer_query(*query.clone());
-            faults.edit_answer.read().iter().for_each(|edit_answer| edit_answer(bank, &query, &mut answer));
-            ready(Response::Query(answer))
+            let (ledger, faults) = (ledger.clone(), faults.clone());
+            let answer = tokio::task::spawn_blocking(move || {
+                let Request::Query(query) = request else { return Response::Forbidden };
+                let mut answer = ledger.answer_query(*query.clone());
+                faults.edit_answer.read().iter().for_each(|edit_answer| edit_answer(bank, &query, &mut answer));
+                Response::Query(answer)
+            });
+            async { answer.await.unwrap_or(Response::Unavailable) }
         };
         let (context, key) = (self.context.child("validator"), directory.read_signing_key(Role::Validator).unwrap());
         serve::<ValidatorProtocol, _>(context, directory.config.validator.listen, key, callers, answer_query)
@@ -215,6 +226,10 @@ impl Network {
         custodian: u8,
         request: ShareRequest,
     ) -> Result<SealedChunk, ShareRefusal> {
+        self.call_custodian(caller, custodian, CustodianRequest::Shares(request)).await.into_chunk()
+    }
+
+    pub async fn call_custodian(&self, caller: u8, custodian: u8, request: CustodianRequest) -> CustodianResponse {
         let client = self.connect_to_custodian(caller, get_bank(custodian));
         loop {
             client.wait_until_connected().await;

@@ -11,7 +11,7 @@ use anyhow::Result;
 use septet_crypto::{BANK_COUNT, OrderId};
 use septet_escrow::{BadShareEvidence, ResultSecretKey};
 use septet_ledger::{CommitteeChain, TargetLabel};
-use septet_link::{Client, Environment};
+use septet_link::{Client, Environment, run_blocking};
 use septet_messages::custodian::CustodianProtocol;
 use std::path::Path;
 
@@ -69,4 +69,12 @@ impl<L: LedgerSource> Collector<L> {
     ) -> Result<Summary> {
         session::Session::open(self, context, order_id, sealed_path, &mut on_event).await?.collect_chunks(labels).await
     }
+}
+
+/// Runs `work` on the computation pool, which has low priority in a console, so that payments come first.
+pub(crate) async fn run_on_pool<T: Send + 'static>(
+    context: &impl Environment,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    run_blocking(context, || rayon::scope(|_| work())).await
 }

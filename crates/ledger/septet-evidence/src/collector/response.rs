@@ -9,7 +9,7 @@ use anyhow::Result;
 use septet_crypto::BankId;
 use septet_escrow::{ChunkTargets, EscrowKeySet, SealedChunk};
 use septet_link::Environment;
-use septet_messages::custodian::{ShareRecipient, ShareRequest};
+use septet_messages::custodian::{CustodianRequest, ShareRecipient, ShareRequest};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -118,6 +118,9 @@ impl<E: Environment, L: LedgerSource> Session<'_, E, L> {
             chunk_index: request.chunk_index,
             targets: (*request.targets).clone(),
         };
-        Ok(self.collector.custodians[bank.to_index()].call(request, CALL_TIMEOUT).await??)
+        Ok(self.collector.custodians[bank.to_index()]
+            .call(CustodianRequest::Shares(request), CALL_TIMEOUT)
+            .await?
+            .into_chunk()?)
     }
 }

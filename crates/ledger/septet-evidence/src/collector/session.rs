@@ -1,7 +1,7 @@
 //! The collection of one order: one future per chunk, all on the caller's task.
 
 use super::response::{Response, ResponseRequest};
-use super::{Collector, Event, Recipient};
+use super::{Collector, Event, Recipient, run_on_pool};
 use crate::chunk::{JudgedChunk, decrypt_rows};
 use crate::ledger_source::fetch_target_entries;
 use crate::sealed_bundle::{RecordKey, SealedBundle};
@@ -68,11 +68,6 @@ async fn retry_query<T, F: Future<Output = Result<T>>>(context: &impl Environmen
         }
         context.sleep(LEDGER_POLL_INTERVAL).await;
     }
-}
-
-/// Runs `work` on the computation pool, which has low priority in a console, so that payments come first.
-async fn run_on_pool<T: Send + 'static>(context: &impl Environment, work: impl FnOnce() -> T + Send + 'static) -> T {
-    run_blocking(context, || rayon::scope(|_| work())).await
 }
 
 fn get_epoch(certified: &CertifiedKeyState) -> Option<KeyEpoch> {

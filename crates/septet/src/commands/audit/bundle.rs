@@ -5,12 +5,16 @@ use crate::output::{CodedError, Output};
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use septet_config::{SecretName, SecretStore};
+use septet_crypto::BankId;
 use septet_escrow::ResultSecretKey;
 use septet_evidence::format_time;
-use septet_evidence::{BundleReport, Row, open_bundle, verify_bundle};
-use septet_ledger::{Currency, Genesis};
+use septet_evidence::{
+    BundleReport, Row, SealedStatement, Statement, StatementBundle, VerifiedOrder, VerifiedStatement, open_bundle,
+    verify_bundle,
+};
+use septet_ledger::{CommitteeChain, Currency, Genesis};
 use std::fs::File;
-use std::io::{BufReader, Seek, Write};
+use std::io::{BufReader, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 /// Creates `path`, readable by its owner only, if and when `write_content` succeeds.
@@ -23,6 +27,18 @@ fn create_result_file<T>(path: &Path, write_content: impl FnOnce(&mut File) -> R
     file.as_file().sync_all().with_context(describe_failure)?;
     file.persist_noclobber(path).with_context(describe_failure)?;
     Ok(result)
+}
+
+/// Returns whether the file at `path` starts with any of `signatures`.
+fn has_signature(path: &Path, signatures: &[&[u8]]) -> Result<bool> {
+    let mut start = Vec::new();
+    let read_start = File::open(path).and_then(|file| file.take(64).read_to_end(&mut start));
+    read_start.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(signatures.iter().any(|signature| start.starts_with(signature)))
+}
+
+fn create_evidence_error(path: &Path) -> CodedError {
+    CodedError { code: "invalid_evidence".into(), message: format!("{} is not valid evidence", path.display()) }
 }
 
 fn read_result_key(path: &Path) -> Result<ResultSecretKey> {
@@ -70,16 +86,25 @@ impl OpenOptions {
     pub fn run(self, output: Output) -> Result<()> {
         let (committees, key) = (self.genesis.read_committees()?, read_result_key(&self.key)?);
         let progress = output.start_progress("Checking shares and decrypting", None);
-        let summary =
-            create_result_file(&self.output, |file| open_bundle(&committees, &key, &self.sealed_bundle, file))?;
+        let is_statement =
+            has_signature(&self.sealed_bundle, &[SealedStatement::SIGNATURE, StatementBundle::SIGNATURE])?;
+        let summary = create_result_file(&self.output, |file| {
+            if !is_statement {
+                return open_bundle(&committees, &key, &self.sealed_bundle, file);
+            }
+            let (bundle, summary) =
+                SealedStatement::from_bytes(&std::fs::read(&self.sealed_bundle)?)?.open(&committees, &key)?;
+            Ok(file.write_all(&bundle.to_bytes()).map(|()| summary)?)
+        })?;
         drop(progress);
         let silent_banks = summary.banks.iter().filter(|bank| bank.missing_chunk_count > 0).map(|bank| bank.bank);
         let text = format!(
-            "Wrote {} with {} rows. `septet audit verify --rows FILE` checks and exports them.\n\
+            "Wrote {} with {} {}. `septet audit verify --rows FILE` checks and exports them.\n\
              Banks that signed bad shares:          {}\n\
              Banks that did not answer every chunk: {}",
             self.output.display(),
             summary.target_count,
+            if is_statement { "accounts' statements" } else { "rows" },
             format_banks(&summary.list_cheating_banks()),
             format_banks(&silent_banks.collect::<Vec<_>>()),
         );
@@ -101,6 +126,9 @@ pub struct VerifyOptions {
 impl VerifyOptions {
     pub fn run(self, output: Output) -> Result<()> {
         let (committees, path) = (self.genesis.read_committees()?, self.bundle.display());
+        if has_signature(&self.bundle, &[StatementBundle::SIGNATURE, SealedStatement::SIGNATURE])? {
+            return self.verify_statement(&committees, output);
+        }
         let genesis = committees.get_genesis();
         let file = File::open(&self.bundle).with_context(|| format!("cannot read {path}"))?;
         let progress = output.start_progress("Verifying bytes", Some(file.metadata()?.len()));
@@ -113,16 +141,49 @@ impl VerifyOptions {
                     write_result = append_csv_rows(file, &rows, &genesis.currency);
                 }
             });
-            let invalid =
-                CodedError { code: "invalid_evidence".into(), message: format!("{path} is not valid evidence") };
-            report.context(invalid).and_then(|report| write_result.context("cannot write the rows").map(|()| report))
+            report
+                .context(create_evidence_error(&self.bundle))
+                .and_then(|report| write_result.context("cannot write the rows").map(|()| report))
         };
         let report = match &self.rows {
             Some(path) => create_result_file(path, |file| verify(Some(file)))?,
             None => verify(None)?,
         };
         progress.finish_and_clear();
-        print_report(genesis, &report, output)
+        let BundleReport { order, bad_share_evidence } = report;
+        let row_count = order.get_order().content.count_targets();
+        let (details, value) = describe_order(genesis, &order, row_count, bad_share_evidence.into_keys().collect());
+        let claim = format!("all {row_count} rows are the correct decryptions of the order's targets");
+        output.print(&value, format!("The evidence is valid: {claim}.{details}"))
+    }
+
+    fn verify_statement(&self, committees: &CommitteeChain, output: Output) -> Result<()> {
+        let (genesis, progress) = (committees.get_genesis(), output.start_progress("Verifying", None));
+        let verified =
+            StatementBundle::from_bytes(&std::fs::read(&self.bundle)?).and_then(|bundle| bundle.verify(committees));
+        let VerifiedStatement { order, statement, attesting_banks, cheating_banks } =
+            verified.context(create_evidence_error(&self.bundle))?;
+        drop(progress);
+        if let Some(path) = &self.rows {
+            let rows = septet_table::write_csv(Statement::COLUMN_NAMES, statement.list_cells(&genesis.currency))?;
+            create_result_file(path, |file| Ok(file.write_all(&rows)?))?;
+        }
+        let (scope, row_count) = (order.get_statement_scope().expect("the bundle is verified"), statement.count_rows());
+        let (details, mut value) = describe_order(genesis, &order, row_count, cheating_banks.into_iter().collect());
+        let text = format!(
+            "The evidence is valid: it decrypts to {row_count} rows of {} accounts.{details}\n\
+             Period:                from {} until {}\n\
+             Attested as complete:  by banks {}\n\
+             What the statement cannot contain:\n- {}",
+            statement.accounts.len(),
+            format_time(scope.start_ms),
+            format_time(scope.end_ms),
+            format_banks(&attesting_banks),
+            Statement::LIMITS.join("\n- "),
+        );
+        (value["start_ms"], value["end_ms"]) = (scope.start_ms.into(), scope.end_ms.into());
+        value["attesting_banks"] = serde_json::json!(attesting_banks);
+        output.print(&value, text)
     }
 }
 
@@ -133,18 +194,19 @@ fn append_csv_rows(file: &mut File, rows: &[Row], currency: &Currency) -> Result
     Ok(file.write_all(&septet_table::write_csv(header, rows.iter().map(|row| row.to_cells(currency)))?[start..])?)
 }
 
-fn print_report(
+/// Returns the lines and the JSON fields that the reports of all kinds of order have.
+fn describe_order(
     genesis: &Genesis,
-    BundleReport { order, bad_share_evidence }: &BundleReport,
-    output: Output,
-) -> Result<()> {
+    order: &VerifiedOrder,
+    row_count: usize,
+    cheating_banks: Vec<BankId>,
+) -> (String, serde_json::Value) {
     let (content, entry) = (&order.get_order().content, order.get_entry());
-    let (ledger_id, order_id, row_count) = (genesis.get_ledger_id(), order.get_id(), content.count_targets());
+    let (ledger_id, order_id) = (genesis.get_ledger_id(), order.get_id());
     let network_note = describe_network(genesis);
     let approving_banks = order.get_order().approvals.list_banks();
-    let cheating_banks: Vec<_> = bad_share_evidence.keys().copied().collect();
     let text = format!(
-        "The evidence is valid: all {row_count} rows are the correct decryptions of the order's targets.{network_note}\n\
+        "{network_note}\n\
          Ledger:                {ledger_id}\n\
          Order:                 {order_id} ({})\n\
          Case:                  {:?} at {:?}\n\
@@ -174,5 +236,5 @@ fn print_report(
         "approving_banks": approving_banks,
         "cheating_banks": cheating_banks,
     });
-    output.print(&value, text)
+    (text, value)
 }

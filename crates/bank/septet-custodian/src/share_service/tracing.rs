@@ -1,0 +1,188 @@
+//! Answers the requests of statements and balance inquiries. A console supplies no target: the custodian derives each
+//! from the committed order, the verified tracing keys and its own bank's ledger.
+
+use super::{AuthorizedOrder, ChunkWork, ShareService};
+use crate::month_shares::MonthShares;
+use lru::LruCache;
+use parking_lot::Mutex;
+use septet_crypto::{BANK_COUNT, BankId, Month, OrderId, QUORUM, Signature};
+use septet_escrow::{SealedChunk, SignedShareChunk};
+use septet_evidence::{MonthTracingKeys, TraceChunk, Tracer, TracingTargets, list_traced_months};
+use septet_link::{Environment, run_blocking};
+use septet_messages::custodian::{CustodianResponse, ShareRefusal, TraceChunkId, TraceRequest, TraceStep};
+use septet_messages::validator::ValidatorClient;
+use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
+use tokio::sync::{OnceCell, Semaphore};
+
+const GROUPS_PER_CALLER: NonZeroUsize = NonZeroUsize::new(64).unwrap();
+/// Most lookups, verifications of tracing keys and traces that run for one calling bank at once.
+const TASKS_PER_CALLER: usize = 4;
+
+/// The order, the group's index, and the number of traced months, which a late monthly key can raise.
+type GroupKey = (OrderId, u32, usize);
+
+/// Each calling bank has its own cache and permits, so none can evict or delay the work of another.
+pub(super) struct GroupCache {
+    groups: Mutex<[LruCache<GroupKey, Arc<Group>>; BANK_COUNT]>,
+    permits: [Semaphore; BANK_COUNT],
+}
+
+#[derive(Default)]
+struct Group {
+    targets: OnceCell<TracingTargets>,
+    keys: Mutex<BTreeMap<Month, MonthTracingKeys>>,
+    /// The attestation of the trace, and its chunks.
+    result: OnceCell<(Signature, Vec<TraceChunk>)>,
+}
+
+impl GroupCache {
+    pub fn new() -> Self {
+        Self {
+            groups: Mutex::new(BankId::ALL.map(|_| LruCache::new(GROUPS_PER_CALLER))),
+            permits: BankId::ALL.map(|_| Semaphore::new(TASKS_PER_CALLER)),
+        }
+    }
+
+    fn obtain_group(&self, caller: BankId, key: GroupKey) -> Arc<Group> {
+        let mut groups = self.groups.lock();
+        let group = groups.iter().find_map(|cache| cache.peek(&key)).cloned().unwrap_or_default();
+        groups[caller.to_index()].put(key, group.clone());
+        group
+    }
+}
+
+/// An authorized request.
+struct Call<'a, E> {
+    service: &'a Arc<ShareService<E>>,
+    caller: BankId,
+    authorized: &'a AuthorizedOrder,
+    month_shares: &'a MonthShares,
+    group: &'a Group,
+}
+
+fn refuse_for_ledger(error: anyhow::Error) -> ShareRefusal {
+    tracing::warn!("tracing is delayed: {error:#}");
+    ShareRefusal::LedgerUnavailable
+}
+
+impl<E: Environment> ShareService<E> {
+    pub(super) async fn serve_trace_step(
+        self: Arc<Self>,
+        caller: BankId,
+        request: TraceRequest,
+    ) -> Result<CustodianResponse, ShareRefusal> {
+        let authorized = self.authorize_order(caller, request.order_id).await?;
+        if authorized.order.get_traced_accounts().is_empty() {
+            return Err(ShareRefusal::OrderNotCommitted);
+        }
+        self.find_recipient_key(&authorized.order, caller, request.recipient)?;
+        let month_shares = self.month_shares.lock().clone().ok_or(ShareRefusal::EpochUnavailable)?;
+        self.get_escrow_share(request.epoch)?;
+        let months = list_traced_months(&authorized.order, &month_shares.certified.month_keys.schedule);
+        let group = self.groups.obtain_group(caller, (request.order_id, request.group_index, months.len()));
+        let call = Call { service: &self, caller, authorized: &authorized, month_shares: &month_shares, group: &group };
+        let targets = call.obtain_targets(request.group_index, months).await?;
+        match request.step {
+            TraceStep::GetShares(id) => call.serve_shares(targets, id, &request).await.map(CustodianResponse::Chunk),
+            TraceStep::StoreKeys(month, shares) => {
+                call.store_keys(targets, month, shares).await.map(|()| CustodianResponse::Stored)
+            }
+            TraceStep::Attest => Ok(CustodianResponse::Attestation(call.obtain_result(targets).await?.0)),
+        }
+    }
+}
+
+impl<E: Environment> Call<'_, E> {
+    fn get_tracer(&self) -> Tracer<'_, E, ValidatorClient> {
+        Tracer { context: &self.service.context, ledger: &self.service.validator, order: &self.authorized.order }
+    }
+
+    async fn run_with_permit<T>(&self, work: impl Future<Output = T>) -> T {
+        let _permit = self.service.groups.permits[self.caller.to_index()].acquire().await;
+        work.await
+    }
+
+    /// Returns the content of `cell`. The permit precedes the cell's lock, so a caller never waits for another's permits.
+    async fn obtain_value<'a, T>(
+        &self,
+        cell: &'a OnceCell<T>,
+        compute: impl Future<Output = Result<T, ShareRefusal>>,
+    ) -> Result<&'a T, ShareRefusal> {
+        match cell.get() {
+            Some(value) => Ok(value),
+            None => self.run_with_permit(cell.get_or_try_init(|| compute)).await,
+        }
+    }
+
+    async fn obtain_targets(&self, group_index: u32, months: Vec<Month>) -> Result<&TracingTargets, ShareRefusal> {
+        let find_targets = async {
+            let targets = self.get_tracer().find_targets(group_index, months).await.map_err(refuse_for_ledger)?;
+            targets.ok_or(ShareRefusal::TargetsNotInOrder)
+        };
+        self.obtain_value(&self.group.targets, find_targets).await
+    }
+
+    async fn store_keys(
+        &self,
+        targets: &TracingTargets,
+        month: Month,
+        shares: Box<[SignedShareChunk; QUORUM]>,
+    ) -> Result<(), ShareRefusal> {
+        let chunk = targets.find_chunk(month).ok_or(ShareRefusal::TargetsNotInOrder)?;
+        if self.group.result.initialized() || self.group.keys.lock().contains_key(&month) {
+            return Ok(());
+        }
+        let (order, certified, targets) =
+            (self.authorized.order.clone(), self.month_shares.certified.clone(), targets.clone());
+        let derive_keys = move || {
+            chunk.recover_secrets(&order, &certified, &shares).map(|secrets| targets.derive_keys(month, &secrets))
+        };
+        let keys = self.run_with_permit(async { run_blocking(&self.service.context, derive_keys).await }).await;
+        self.group.keys.lock().insert(month, keys.map_err(|_| ShareRefusal::InvalidShares)?);
+        Ok(())
+    }
+
+    async fn obtain_result(&self, targets: &TracingTargets) -> Result<&(Signature, Vec<TraceChunk>), ShareRefusal> {
+        let trace_accounts = async {
+            let keys = self.group.keys.lock().clone();
+            if !targets.list_months().eq(keys.keys().copied()) {
+                return Err(ShareRefusal::TracingKeysMissing);
+            }
+            let trace = self.get_tracer().trace_accounts(targets.clone(), &keys).await.map_err(refuse_for_ledger)?;
+            self.group.keys.lock().clear();
+            let (order_id, signing_key) = (self.authorized.order.get_id(), self.service.settings.signing_key.clone());
+            let attest_trace =
+                move || (signing_key.sign(&trace.compute_attestation_digest(order_id)), trace.list_chunks());
+            Ok(run_blocking(&self.service.context, attest_trace).await)
+        };
+        self.obtain_value(&self.group.result, trace_accounts).await
+    }
+
+    async fn serve_shares(
+        &self,
+        targets: &TracingTargets,
+        id: TraceChunkId,
+        request: &TraceRequest,
+    ) -> Result<SealedChunk, ShareRefusal> {
+        let (service, order) = (self.service, &self.authorized.order);
+        let (chunk, recipient_key) = match id {
+            // A court's relay gets these shares, because it must pass the tracing keys to the custodians.
+            TraceChunkId::Tracing(month) => (targets.find_chunk(month), service.find_bank_key(order, self.caller)),
+            TraceChunkId::Balances(..) | TraceChunkId::Escrows(_) => {
+                let chunk = self.obtain_result(targets).await?.1.iter().find(|chunk| chunk.id == id).cloned();
+                (chunk, service.find_recipient_key(order, self.caller, request.recipient))
+            }
+        };
+        let (chunk, recipient_key) = (chunk.ok_or(ShareRefusal::TargetsNotInOrder)?, recipient_key?);
+        let share = match id.get_month() {
+            Some(month) => self.month_shares.obtain_share(&service.context, month).await.map_err(refuse_for_ledger)?,
+            None => service.get_escrow_share(request.epoch)?,
+        };
+        if share.get_key_set().epoch != request.epoch {
+            return Err(ShareRefusal::EpochUnavailable);
+        }
+        let key_id = chunk.derive_key_id(order.get_order().content.ledger_id);
+        let work = ChunkWork { share, key_id, chunk_index: id.get_index(), targets: chunk.targets };
+        Ok(service.compute_sealed_chunk(self.authorized, self.caller, work, recipient_key).await)
+    }
+}

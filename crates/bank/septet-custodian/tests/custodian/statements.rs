@@ -1,0 +1,447 @@
+//! Statements and balance inquiries, compared with a model of the accounts.
+
+use crate::account_model::{AccountOperation, Model, Step};
+use crate::network::*;
+use parking_lot::Mutex;
+use rand::RngExt;
+use septet_crypto::{AccountId, Amount, BankId, Digest, EscrowPoint, KeyEpoch, Month, OrderId, QUORUM, decode, encode};
+use septet_escrow::{BadShareEvidence, ResultSecretKey};
+use septet_evidence::{
+    CollectedStatement, SealedStatement, StatementBundle, StatementRowKind as Kind, VerifiedStatement,
+};
+use septet_ledger::{
+    execution::{LedgerState, Outcome},
+    view::*,
+    *,
+};
+use septet_messages::custodian::*;
+use std::collections::{BTreeSet, HashSet};
+use std::time::{Duration, Instant};
+
+const DAY_MS: u64 = 86_400_000;
+
+/// Moves block time to `time_ms`, and then waits for the due keys up to the next month, unless dealings are held.
+async fn advance_time(network: &Network, time_ms: u64) {
+    let get_time_ms = || network.ledger.get_state().checkpoint.time_ms;
+    network.ledger.execute_block_after(time_ms - get_time_ms(), Vec::new());
+    let has_due_keys = || {
+        let LedgerState { extension, keys, checkpoint, .. } = network.ledger.get_state();
+        let open_sharing = extension.month_keys.find_open_sharing(&keys, checkpoint.time_ms);
+        open_sharing.is_none_or(|(month, _)| month.0 > compute_month(time_ms).0 + 1)
+    };
+    wait_until(|| network.faults.held_operations.lock().is_some() || has_due_keys()).await;
+    network.ledger.execute_block(Vec::new());
+}
+
+async fn start_model(network: &Network, account_count: usize, seed: u64) -> Model {
+    network.restart_custodians(1..=7).await;
+    network.wait_for_epoch(0).await;
+    let mut model = Model::new(network.ledger.clone(), account_count, seed);
+    (0..account_count).for_each(|index| _ = model.commit_deposit(index, 1_000_000));
+    model
+}
+
+fn commit_action(network: &Network, action: OrderAction) -> (OrderId, Sequence) {
+    let order = network.ledger.build_action_order(action);
+    let operation = Operation::Order(network.ledger.approve_content(order.clone(), QUORUM));
+    (order.compute_id(), network.ledger.commit_operations(&[operation])[0].sequence)
+}
+
+fn create_scope(accounts: &[AccountId], start_ms: u64, end_ms: u64) -> StatementScope {
+    StatementScope { accounts: accounts.iter().copied().collect(), start_ms, end_ms, recipients: get_bank_recipients() }
+}
+
+async fn collect_statement(network: &Network, order_id: OrderId) -> (CollectedStatement, Vec<BadShareEvidence>) {
+    let evidence = Mutex::new(Vec::new());
+    let collector = network.create_collector(1);
+    let collected = collector.collect_statement(&network.context, order_id, |item| evidence.lock().push(item)).await;
+    (collected.unwrap(), evidence.into_inner())
+}
+
+/// Verifies `bundle`, and checks its rows, its balances and every point that it decrypts against `model`.
+fn verify_against_model(model: &Model, bundle: &StatementBundle) -> VerifiedStatement {
+    let verified =
+        StatementBundle::from_bytes(&bundle.to_bytes()).unwrap().verify(model.ledger.get_committees()).unwrap();
+    let (scope, order_entry) = (verified.order.get_statement_scope().unwrap(), verified.order.get_entry());
+    let months = septet_evidence::list_traced_months(&verified.order, &bundle.keys.month_keys.schedule);
+    let is_before_end = |entry: &LedgerEntry| entry.time_ms < scope.end_ms && entry.sequence < order_entry.sequence;
+    let is_in_period = |entry: &LedgerEntry| entry.time_ms >= scope.start_ms && is_before_end(entry);
+    let is_traced = |operation: &AccountOperation| {
+        months.contains(&operation.month) && operation.entry.sequence < order_entry.sequence
+    };
+    let (mut allowed_escrows, mut allowed_balances) = (HashSet::<EscrowPoint>::new(), HashSet::new());
+    assert!(verified.statement.accounts.iter().map(|statement| &statement.account).eq(&scope.accounts));
+    for statement in &verified.statement.accounts {
+        let (account, mut expected) = (statement.account, BTreeSet::new());
+        for transfer in model.transfers.iter().filter(|transfer| is_in_period(&transfer.entry)) {
+            let (reference, sender) = (transfer.entry.to_reference(), transfer.sender.map(|(sender, _)| sender));
+            if sender == Some(account) {
+                expected.insert((reference, Kind::Outgoing as u8, Some(transfer.recipient), transfer.amount, true));
+            }
+            let absorption =
+                transfer.absorption.map(|index| &model.operations[index]).filter(|operation| is_traced(operation));
+            if let Some(absorption) = absorption.filter(|_| transfer.recipient == account) {
+                let kind = if sender.is_some() { Kind::Incoming } else { Kind::Deposit };
+                expected.insert((reference, kind as u8, sender, transfer.amount, is_in_period(&absorption.entry)));
+                allowed_escrows.extend(transfer.sender.map(|(_, ephemeral_key)| ephemeral_key));
+            }
+        }
+        for operation in
+            model.operations.iter().filter(|operation| operation.account == account && is_in_period(&operation.entry))
+        {
+            let withdrawal = (operation.entry.to_reference(), Kind::Withdrawal as u8, None, operation.withdrawal, true);
+            expected.extend((operation.withdrawal > 0).then_some(withdrawal));
+            allowed_escrows.insert(operation.ephemeral_key);
+            allowed_balances.insert(operation.ephemeral_key);
+        }
+        let rows = statement.rows.iter().filter(|row| row.kind != Kind::EarlierFunds);
+        let mut actual = Vec::from_iter(
+            rows.map(|row| (row.reference, row.kind as u8, row.counterparty, row.amount.0, row.balance.is_some())),
+        );
+        actual.sort();
+        assert_eq!(actual, Vec::from_iter(expected));
+
+        let add_balances =
+            |operations: &[&AccountOperation]| operations.iter().map(|operation| u128::from(operation.balance)).sum();
+        let initial = model.list_last_operations(account, |operation| {
+            is_traced(operation) && operation.entry.time_ms < scope.start_ms
+        });
+        allowed_balances.extend(initial.iter().map(|operation| operation.ephemeral_key));
+        let last =
+            model.list_last_operations(account, |operation| is_traced(operation) && is_before_end(&operation.entry));
+        assert_eq!(
+            statement.closing_balance,
+            (statement.has_all_subaccounts || !last.is_empty()).then(|| add_balances(&last))
+        );
+        if statement.has_all_subaccounts {
+            let is_earlier = |operation: &AccountOperation| {
+                operation.entry.time_ms < scope.start_ms && is_before_end(&operation.entry)
+            };
+            assert_eq!(statement.opening_balance, Some(add_balances(&model.list_last_operations(account, is_earlier))));
+            let all = model.list_last_operations(account, |operation| is_before_end(&operation.entry));
+            assert_eq!(statement.closing_balance, Some(add_balances(&all)));
+        }
+    }
+    for chunk in bundle.trace.list_chunks() {
+        let allowed = if chunk.id.get_month().is_some() { &allowed_balances } else { &allowed_escrows };
+        assert!(
+            chunk.targets.get_points().iter().all(|point| allowed.contains(point)),
+            "{:?} decrypts too much",
+            chunk.id
+        );
+    }
+    verified
+}
+
+#[test]
+fn agrees_with_the_model_over_months_with_a_late_key() {
+    run_test(async |network| {
+        let mut model = start_model(network, 7, 1).await;
+        let [dormant, late, never_opened] = [4, 5, 6];
+        model.commit_step(
+            &network.ledger.get_state(),
+            Step { account_index: dormant, notes: vec![dormant], ..Step::default() },
+        );
+        // No dealing commits until the middle of month 2, so month 0 continues until then and month 1 never gets a key.
+        *network.faults.held_operations.lock() = Some(Vec::new());
+        for day in (4..170).step_by(6) {
+            if day == 76 {
+                *network.faults.held_operations.lock() = None;
+            }
+            let boundary_ms = compute_month_start_ms(Month(5));
+            if day == 154 {
+                // This operation has the key of month 4, and commits in month 5.
+                advance_time(network, boundary_ms - 600_000).await;
+                let old_state = network.ledger.get_state();
+                advance_time(network, boundary_ms + 1_000).await;
+                model.commit_step(&old_state, Step { account_index: late, notes: vec![late], ..Step::default() });
+                assert_eq!(model.operations.last().unwrap().month, Month(4));
+            }
+            advance_time(network, day * DAY_MS).await;
+            let depositor = model.rng.random_range(0..4);
+            model.commit_deposit(depositor, day);
+            model.commit_random_steps(4, 12);
+        }
+        let schedule = network.ledger.get_state().extension.month_keys.schedule.clone();
+        assert_eq!([1, 2].map(|month| schedule.get_key(Month(month)).is_some()), [false, true]);
+
+        let accounts = [0, 1, dormant, late, never_opened].map(|index| model.account_ids[index]);
+        let block_time_ms = model.operations[200].entry.time_ms;
+        let periods = [
+            (0, u64::MAX, &[0, 2, 3, 4, 5][..]),
+            (35 * DAY_MS, 45 * DAY_MS, &[0, 2]),
+            (95 * DAY_MS, block_time_ms, &[0, 2, 3, 4]),
+            (block_time_ms, block_time_ms + 1, &[0, 2, 3, 4]),
+            (compute_month_start_ms(Month(5)), 161 * DAY_MS, &[4, 5]),
+            (400 * DAY_MS, 401 * DAY_MS, &[]),
+        ];
+        let orders = periods.map(|(start_ms, end_ms, _)| {
+            commit_action(network, OrderAction::Statement(create_scope(&accounts, start_ms, end_ms))).0
+        });
+        let (balance_order, sequence) = commit_action(network, OrderAction::Balances { accounts: accounts.into() });
+        // No order discloses these.
+        model.commit_random_steps(7, 30);
+
+        let mut kinds = BTreeSet::new();
+        for (order_id, (_, _, months)) in orders.into_iter().zip(periods) {
+            let (collected, evidence) = collect_statement(network, order_id).await;
+            let verified = verify_against_model(&model, &collected.bundle);
+            assert_eq!((&verified.statement, evidence.len()), (&collected.statement, 0));
+            assert!(
+                septet_evidence::list_traced_months(&verified.order, &schedule).iter().map(|month| &month.0).eq(months)
+            );
+            for statement in &verified.statement.accounts {
+                kinds.insert(statement.describe_balances());
+                kinds.extend(
+                    statement.rows.iter().map(|row| if row.balance.is_some() { row.kind.get_label() } else { "late" }),
+                );
+            }
+        }
+        let expected = "Deposit, Earlier funds, Incoming payment, Outgoing payment, Withdrawal, active subaccounts, complete, late, never used, unknown";
+        assert_eq!(Vec::from_iter(kinds).join(", "), expected);
+
+        // Bank 7 is no recipient of the statements, but every bank may read balances.
+        let balances = network
+            .create_collector(7)
+            .collect_balances(&network.context, balance_order, &accounts.into(), |_| panic!())
+            .await
+            .unwrap();
+        let add_balances = |account| {
+            let operations = model.list_last_operations(account, |operation| operation.entry.sequence < sequence);
+            (account, Amount(operations.iter().map(|operation| operation.balance).sum()))
+        };
+        assert_eq!((balances.sequence, balances.sums), (sequence, accounts.map(add_balances).into()));
+    });
+}
+
+#[test]
+fn names_the_cheating_bank_while_another_is_down_and_serves_a_court() {
+    run_test(async |network| {
+        let mut model = start_model(network, 3, 2).await;
+        (0..4).for_each(|_| model.commit_random_steps(3, 10));
+        network.stop_custodians([2]).await;
+        network.restart_custodian_with(5, |chunk| chunk.shares[0][0] ^= 1).await;
+        let court_key = ResultSecretKey::from_seed(&[9; 32]);
+        let registration =
+            ResolutionAction::RegisterCourtKey { court: "Court 1".into(), court_key: court_key.get_public_key() };
+        network.ledger.commit_resolution(registration);
+        let mut scope = create_scope(&model.account_ids[..2], 0, u64::MAX);
+        scope.recipients.court_key = Some(court_key.get_public_key());
+        let (order_id, _) = commit_action(network, OrderAction::Statement(scope));
+        let collect_for_court = async {
+            network.create_collector(7).collect_sealed_statement(&network.context, order_id, drop).await.unwrap().0
+        };
+        let ((collected, evidence), sealed) = tokio::join!(collect_statement(network, order_id), collect_for_court);
+
+        let (committees, sealed) =
+            (network.ledger.get_committees(), SealedStatement::from_bytes(&sealed.to_bytes()).unwrap());
+        let relay_key = network.ledger.banks[6].secrets.read_result_key().unwrap();
+        assert!(sealed.open(committees, &relay_key).is_err());
+        for bundle in [&collected.bundle, &sealed.open(committees, &court_key).unwrap().0] {
+            let verified = verify_against_model(&model, bundle);
+            assert_eq!((verified.statement.count_rows() > 20, verified.cheating_banks), (true, [get_bank(5)].into()));
+            assert!(!verified.attesting_banks.contains(&get_bank(2)));
+        }
+
+        // An honest bank's shares of a monthly key are no evidence, and the bad ones are.
+        let [evidence] = evidence.try_into().unwrap();
+        assert_ne!(evidence.get_header().ledger_id, network.ledger.genesis.get_ledger_id());
+        let is_same_chunk = |signed: &&septet_escrow::SignedShareChunk| {
+            signed.chunk.header.chunk_digest == evidence.get_header().chunk_digest
+        };
+        let signed_chunk = collected.bundle.shares.iter().flatten().find(is_same_chunk).unwrap().clone();
+        let submit_blame = |accuser, evidence: BadShareEvidence| {
+            network
+                .ledger
+                .execute_block(vec![network.ledger.sign_action(get_bank(accuser), BankAction::Blame(evidence.into()))])
+                .1[0]
+        };
+        assert_eq!(
+            submit_blame(3, BadShareEvidence { signed_chunk, ..evidence.clone() }),
+            Outcome::Rejected(Rejection::InvalidEvidence)
+        );
+        assert!(matches!(submit_blame(1, evidence), Outcome::Accepted { .. }));
+        assert_eq!(Vec::from_iter(network.ledger.run_query(ListBlames).iter().map(|blame| blame.bank.get())), [5]);
+
+        let verify_with = |edit: &dyn Fn(&mut StatementBundle)| {
+            let mut bundle = collected.bundle.clone();
+            edit(&mut bundle);
+            format!("{:#}", bundle.verify(committees).unwrap_err())
+        };
+        let keep_four_attestations = |bundle: &mut StatementBundle| {
+            bundle.attestations = bundle.attestations.clone().into_iter().take(4).collect()
+        };
+        assert_eq!(verify_with(&keep_four_attestations), "4 banks attest the operations, expected 5");
+        let change_trace = |bundle: &mut StatementBundle| {
+            bundle.trace = decode(&[&[1], &encode(&bundle.trace)[1..]].concat()).unwrap()
+        };
+        assert_eq!(verify_with(&change_trace), "the attestation of bank 1 is invalid");
+        assert!(
+            verify_with(&|bundle| _ = bundle.shares[1].remove(0)).ends_with("4 banks sent valid shares, expected 5")
+        );
+        assert!(verify_with(&|bundle| bundle.shares.swap(1, 2)).contains("is for another ledger, order"));
+    });
+}
+
+#[test]
+fn releases_only_what_the_custodian_has_traced_for_a_committed_order() {
+    run_test(async |network| {
+        let mut model = start_model(network, 2, 3).await;
+        (0..2).for_each(|_| model.commit_random_steps(2, 10));
+        advance_time(network, 100 * DAY_MS).await;
+        network.wait_for_shares(1..=7, 0).await;
+        let [own_action, other_action] =
+            [0, 1].map(|index| OrderAction::Statement(create_scope(&model.account_ids[index..=index], 0, DAY_MS)));
+        let (other_id, _) = commit_action(network, other_action);
+        let (other, _) = collect_statement(network, other_id).await;
+        let order = network.ledger.build_action_order(own_action);
+        let create_request = |step| TraceRequest {
+            order_id: order.compute_id(),
+            recipient: ShareRecipient::CallingBank,
+            epoch: KeyEpoch(0),
+            group_index: 0,
+            step,
+        };
+        let assert_refusal = async |caller, request, refusal| {
+            assert_eq!(
+                network.call_custodian(caller, 4, CustodianRequest::Trace(request)).await,
+                CustodianResponse::Refusal(refusal)
+            );
+        };
+        let key_request = create_request(TraceStep::GetShares(TraceChunkId::Tracing(Month(0))));
+        assert_refusal(1, key_request.clone(), ShareRefusal::OrderNotCommitted).await;
+        network.ledger.commit_operations(&[Operation::Order(network.ledger.approve_content(order.clone(), QUORUM))]);
+
+        assert_refusal(4, key_request.clone(), ShareRefusal::NotRecipient).await;
+        assert_refusal(
+            1,
+            TraceRequest { recipient: ShareRecipient::Court, ..key_request.clone() },
+            ShareRefusal::NotRecipient,
+        )
+        .await;
+        assert_refusal(1, TraceRequest { group_index: 1, ..key_request }, ShareRefusal::TargetsNotInOrder).await;
+        let other_shares = other.bundle.shares[0].clone().try_into().unwrap();
+        for (step, refusal) in [
+            (TraceStep::GetShares(TraceChunkId::Tracing(Month(3))), ShareRefusal::TargetsNotInOrder),
+            (TraceStep::StoreKeys(Month(0), other_shares), ShareRefusal::InvalidShares),
+            (TraceStep::GetShares(TraceChunkId::Escrows(0)), ShareRefusal::TracingKeysMissing),
+            (TraceStep::Attest, ShareRefusal::TracingKeysMissing),
+        ] {
+            assert_refusal(1, create_request(step), refusal).await;
+        }
+
+        // The validator of bank 6 conceals every tag, so its custodian attests another trace and its shares do not count.
+        *network.faults.edit_answer.write() = Some(Box::new(|bank, _, answer| {
+            if let Ok(QueryResult::FindTags(sequences)) = answer
+                && bank == get_bank(6)
+            {
+                sequences.fill(None);
+            }
+        }));
+        let (collected, evidence) = collect_statement(network, order.compute_id()).await;
+        let verified = verify_against_model(&model, &collected.bundle);
+        assert_eq!((verified.attesting_banks.contains(&get_bank(6)), evidence.len()), (false, 0));
+        assert_refusal(
+            1,
+            create_request(TraceStep::GetShares(TraceChunkId::Escrows(1))),
+            ShareRefusal::TargetsNotInOrder,
+        )
+        .await;
+
+        // The balance order has two groups, and its collection starts during a resharing.
+        *network.faults.edit_answer.write() = None;
+        let accounts = BTreeSet::from_iter(
+            (0..MAX_STATEMENT_ACCOUNTS as u64).map(|number| AccountId(number.into())).chain(model.account_ids.clone()),
+        );
+        let (order_id, _) = commit_action(network, OrderAction::Balances { accounts: accounts.clone() });
+        network.stop_custodians(5..=7).await;
+        network.ledger.commit_resolution(ResolutionAction::Reshare);
+        let collector = network.create_collector(1);
+        let collect = collector.collect_balances(&network.context, order_id, &accounts, drop);
+        let (balances, ()) = tokio::join!(collect, network.restart_custodians(5..=7));
+        let expected = accounts.iter().map(|&account| {
+            (
+                account,
+                Amount(model.list_last_operations(account, |_| true).iter().map(|operation| operation.balance).sum()),
+            )
+        });
+        assert_eq!(balances.unwrap().sums, expected.collect());
+        network.wait_for_epoch(1).await;
+        verify_against_model(&model, &collect_statement(network, other_id).await.0.bundle);
+    });
+}
+
+#[test]
+fn shows_a_seizure_on_both_sides_and_opens_balances_at_a_hold() {
+    run_test(async |network| {
+        let mut model = start_model(network, 2, 5).await;
+        let [debtor, court] = model.account_ids.clone().try_into().unwrap();
+        let commit_step = |model: &mut Model, step| model.commit_step(&network.ledger.get_state(), step);
+        commit_step(&mut model, Step { notes: vec![0], ..Step::default() });
+        let (account, case_hash) = (debtor, Digest::default());
+        let row = HoldRow { account, amount: Amount(500), priority: 0, expiry_ms: None, case_hash };
+        let (order_id, _) = commit_action(network, OrderAction::Hold { is_urgent: true, rows: vec![row] });
+        let hold_id = HoldId { order_id, row_index: 0 };
+        let version = network.ledger.run_query(FindHolds(vec![debtor])).accounts[0].as_ref().unwrap().version;
+        // The second order has a stale version, so its row is refused.
+        let [(_, sequence), _] = [300, 100].map(|amount| {
+            let row = SeizureRow { account, hold_id, version, amount: Amount(amount), case_hash };
+            commit_action(network, OrderAction::Seize { recipient: court, rows: vec![row] })
+        });
+        let credit =
+            network.ledger.run_query(ListEntries { first_sequence: Sequence(sequence.0 + 2), max_count: 1 })[0].0;
+        model.add_transfer(credit, None, 1, 300);
+        commit_step(&mut model, Step { account_index: 1, notes: vec![2], ..Step::default() });
+        commit_step(&mut model, Step { burn: 200, ..Step::default() });
+
+        let balances =
+            network.create_collector(6).collect_balances(&network.context, order_id, &[debtor].into(), drop).await;
+        assert_eq!(balances.unwrap().sums, [(debtor, Amount(1_000_000))].into());
+        let (order_id, _) =
+            commit_action(network, OrderAction::Statement(create_scope(&model.account_ids, 0, u64::MAX)));
+        let statement = collect_statement(network, order_id).await.0.statement;
+        let list_rows = |account| {
+            let rows = &statement.accounts.iter().find(|statement| statement.account == account).unwrap().rows;
+            Vec::from_iter(rows.iter().map(|row| (row.kind, row.counterparty, row.amount.0, row.balance)))
+        };
+        let expected = [
+            (Kind::Deposit, None, 1_000_000, Some(1_000_000)),
+            (Kind::Burn, None, 200, Some(999_800)),
+            (Kind::Seizure, Some(court), 300, None),
+        ];
+        assert_eq!(
+            (list_rows(debtor), list_rows(court)),
+            (expected.into(), vec![(Kind::SeizureProceeds, None, 300, Some(300))])
+        );
+    });
+}
+
+#[test]
+#[ignore = "a measurement for journal/statements.md"]
+fn measure_30_accounts_over_24_months() {
+    run_test(async |network| {
+        let mut model = start_model(network, 30, 4).await;
+        for day in 1..730 {
+            advance_time(network, day * DAY_MS).await;
+            model.commit_random_steps(30, 100);
+        }
+        network.stop_custodians([2]).await;
+        network.restart_custodian_with(5, |chunk| chunk.shares[0][0] ^= 1).await;
+        network.wait_for_shares([5], 0).await;
+        println!("{} archived segments", network.ledger.archive_history(Duration::from_millis(20), 4 << 20));
+        let start = Instant::now();
+        let (order_id, _) =
+            commit_action(network, OrderAction::Statement(create_scope(&model.account_ids, 0, u64::MAX)));
+        let (collected, evidence) = collect_statement(network, order_id).await;
+        let (payment_count, row_count) = (model.transfers.len() - 30, collected.statement.count_rows());
+        println!(
+            "{payment_count} payments, {row_count} rows, {} bytes: {:?}",
+            collected.bundle.to_bytes().len(),
+            start.elapsed()
+        );
+        let start = Instant::now();
+        assert_eq!(verify_against_model(&model, &collected.bundle).cheating_banks, [BankId::ALL[4]].into());
+        println!("verification and comparison: {:?}", start.elapsed());
+        assert!(payment_count >= 50_000 && evidence.len() == 1);
+    });
+}

@@ -1,0 +1,21 @@
+//! Statements and balance inquiries, as `docs/protocol/statements.md` specifies them.
+//!
+//! Five banks' shares give the tracing keys of an order's accounts. With them, the collecting console and every
+//! custodian each run a [`Tracer`] on their own bank's ledger. All get the same [`Trace`], which determines the further
+//! shares that a custodian releases.
+
+mod balances;
+mod bundle;
+mod collection;
+mod seizures;
+mod statement;
+mod tags;
+mod trace;
+mod tracer;
+
+pub use balances::Balances;
+pub use bundle::{SealedStatement, StatementBundle, VerifiedStatement};
+pub use collection::CollectedStatement;
+pub use statement::{AccountStatement, Statement, StatementRow, StatementRowKind};
+pub use trace::{MonthTracingKeys, Trace, TraceChunk, TracingTargets};
+pub use tracer::{MAX_TRACED_OPERATIONS, TooManyOperations, Tracer, list_traced_months};

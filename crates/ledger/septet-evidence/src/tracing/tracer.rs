@@ -1,0 +1,325 @@
+//! Reads the [`Trace`] of an order from a bank's own ledger. The result depends only on entries before the order.
+//!
+//! Every entry is verified against a certified checkpoint. The validator is trusted only for the absence of a key from
+//! its index, and for the entry to which a position of the note tree belongs.
+
+use super::tags::Chain;
+use super::trace::{
+    Credit, Debit, MonthTracingKeys, Opening, Trace, TracedNote, TracedOperation, TracedState, TracingTargets,
+};
+use crate::collector::run_on_pool;
+use crate::order::verify_entries;
+use crate::{LedgerSource, VerifiedOrder};
+use anyhow::{Context, Result, bail, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use septet_crypto::{Month, Subaccount};
+use septet_ledger::view::{
+    CountEntriesBefore, FindLeafOrigins, FindOpenings, GetEntries, GetFirstNotePosition, LeafOrigin, MonthSchedule,
+    ProvenEntry, TypedQuery,
+};
+use septet_ledger::{
+    AccountKind, BankAction, MAX_STATEMENT_ACCOUNTS, Operation, OrderEffect, ProvenBody, Sequence, SignedAction,
+    StatementScope,
+};
+use septet_link::Environment;
+use septet_proof::TransitionInputs;
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+/// Most operations that the accounts of one statement may have from the period's start to the end of the traced months.
+/// It also limits the notes of the period that they absorb. Both bound the memory of custodians and consoles.
+pub const MAX_TRACED_OPERATIONS: u64 = 500_000;
+/// This many sweeps fit in one answer, which a validator reads from its archive within the timeout of a query.
+const PAGE_SIZE: usize = 2_048;
+/// A validator reads its archive for four queries at once, and a bank's console and custodian trace at the same time.
+const CONCURRENT_PAGE_COUNT: usize = 2;
+const QUERY_ATTEMPT_COUNT: u32 = 5;
+const QUERY_RETRY_DELAY: Duration = Duration::from_millis(500);
+
+/// A statement that exceeds [`MAX_TRACED_OPERATIONS`]. No retry succeeds.
+#[derive(Clone, Copy, Debug, thiserror::Error)]
+#[error(
+    "the accounts have {0} operations or incoming payments in the period and the month after it, and the limit for one \
+     statement is {MAX_TRACED_OPERATIONS}; enter several orders with fewer accounts or shorter periods"
+)]
+pub struct TooManyOperations(pub u64);
+
+/// Returns the months for which `order` releases tracing keys: a statement's, or else all up to the order.
+pub fn list_traced_months(order: &VerifiedOrder, schedule: &MonthSchedule) -> Vec<Month> {
+    let times_ms = order.get_statement_scope().map_or(0..u64::MAX, StatementScope::compute_traced_times);
+    schedule.list_months_within(&(times_ms.start..times_ms.end.min(order.get_entry().time_ms)))
+}
+
+/// Traces the accounts of one order.
+pub struct Tracer<'a, E, L> {
+    /// Runs the computations and the delays.
+    pub context: &'a E,
+    /// The bank's own validator.
+    pub ledger: &'a L,
+    /// The order.
+    pub order: &'a Arc<VerifiedOrder>,
+}
+
+/// An operation, with the positions of the notes that it absorbs.
+type Absorption = (TracedOperation, Vec<u64>);
+
+impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
+    /// Finds the tracing points of the accounts with `group_index`, or returns `None` if the order has no such group.
+    pub async fn find_targets(&self, group_index: u32, months: Vec<Month>) -> Result<Option<TracingTargets>> {
+        let accounts = self.order.get_traced_accounts();
+        let Some(accounts) = accounts.chunks(MAX_STATEMENT_ACCOUNTS).nth(group_index as usize) else { return Ok(None) };
+        let sequences = self.query_list(FindOpenings(accounts.to_vec()), accounts.len()).await?;
+        let order_sequence = self.order.get_entry().sequence;
+        let items = sequences
+            .into_iter()
+            .zip(accounts.iter().copied())
+            .filter_map(|(sequence, account)| Some((sequence.filter(|sequence| *sequence < order_sequence)?, account)));
+        let read_opening = |expected, ProvenEntry { entry, operation, .. }| {
+            let Operation::Account(body) = operation else { return Ok(None) };
+            let AccountKind::Opening { account, tracing_point } = body.kind else { return Ok(None) };
+            let opening = Opening { time_ms: entry.time_ms, month: body.header.month, tracing_point };
+            Ok((account == expected).then_some((account, opening)))
+        };
+        let openings = self.read_entries(items.collect(), read_opening).await?.into_iter().collect();
+        Ok(Some(TracingTargets { group_index, months, openings }))
+    }
+
+    /// Finds all that the order discloses of the accounts of `targets`, whose tracing keys are `keys`.
+    pub async fn trace_accounts(
+        &self,
+        targets: TracingTargets,
+        keys: &BTreeMap<Month, MonthTracingKeys>,
+    ) -> Result<Trace> {
+        let order_sequence = self.order.get_entry().sequence;
+        let chains = list_chains(keys);
+        let prefixes = self.find_prefixes(&chains, order_sequence).await?;
+        let (chains, prefixes): (Vec<_>, Vec<_>) =
+            chains.into_iter().zip(prefixes).filter(|(_, prefix)| prefix.length > 0).unzip();
+        let scope = self.order.get_statement_scope();
+        let (period, earlier_prefixes) = match scope {
+            Some(scope) => {
+                let period = self.find_boundary(scope.start_ms).await?..self.find_boundary(scope.end_ms).await?;
+                (period.clone(), self.find_prefixes(&chains, period.start).await?)
+            }
+            None => (order_sequence..order_sequence, prefixes.clone()),
+        };
+
+        // The chains ascend by month, so each subaccount keeps its last operation.
+        let mut last_operations = BTreeMap::new();
+        for (chain, prefix) in chains.iter().zip(&earlier_prefixes) {
+            if let Some(sequence) = prefix.last_sequence {
+                last_operations
+                    .insert((chain.account, chain.subaccount), (sequence, (chain.clone(), prefix.length - 1)));
+            }
+        }
+        let initial_operations = self.read_entries(last_operations.into_values().collect(), read_operation).await?;
+        let initial_states = initial_operations.into_iter().map(|(operation, _)| operation.state).collect();
+        let mut trace =
+            Trace { targets, initial_states, operations: Vec::new(), late_notes: Vec::new(), seizures: Vec::new() };
+        let Some(scope) = scope else { return Ok(trace) };
+
+        let indexes =
+            Vec::from_iter(earlier_prefixes.iter().zip(&prefixes).map(|(earlier, all)| earlier.length..all.length));
+        let absorptions = self.read_chains(&chains, indexes).await?;
+        let notes = self.read_notes(&absorptions, &period).await?;
+        let times_ms = scope.start_ms..scope.end_ms;
+        for (mut operation, positions) in absorptions {
+            let own_notes = Vec::from_iter(positions.iter().filter_map(|position| notes.get(position).cloned()));
+            let is_within_period = period.contains(&operation.reference.sequence);
+            let mut times =
+                own_notes.iter().map(|note| note.time_ms).chain(is_within_period.then_some(operation.time_ms));
+            ensure!(times.all(|time_ms| times_ms.contains(&time_ms)), "the validator's bounds of the period are wrong");
+            if is_within_period {
+                operation.has_undisclosed_notes = own_notes.len() < positions.len();
+                trace.operations.push(TracedOperation { notes: own_notes, ..operation });
+            } else {
+                trace.late_notes.extend(own_notes.into_iter().map(|note| (operation.state.account, note)));
+            }
+        }
+        trace.seizures = self.read_seizures(scope, &period).await?;
+        Ok(trace)
+    }
+
+    /// Returns the first entry that is at `time_ms` or later, or the order's if that is earlier.
+    async fn find_boundary(&self, time_ms: u64) -> Result<Sequence> {
+        Ok(Sequence(self.query(CountEntriesBefore(time_ms)).await?).min(self.order.get_entry().sequence))
+    }
+
+    /// Reads the operations of each chain that have its element of `indexes`.
+    async fn read_chains(&self, chains: &[Chain], indexes: Vec<Range<u64>>) -> Result<Vec<Absorption>> {
+        check_count(
+            indexes.iter().map(|indexes| indexes.end.saturating_sub(indexes.start)).fold(0, u64::saturating_add),
+        )?;
+        let operations =
+            chains.iter().zip(indexes).flat_map(|(chain, indexes)| indexes.map(move |index| (chain, index)));
+        let operations = Vec::from_iter(operations);
+        let sequences = self.find_operations(&operations).await?;
+        let items = sequences.into_iter().zip(operations).map(|(sequence, (chain, index))| {
+            Ok((sequence.context("the validator lacks a tag between two others")?, (chain.clone(), index)))
+        });
+        self.read_entries(items.collect::<Result<_>>()?, read_operation).await
+    }
+
+    /// Reads the absorbed notes that the entries of `period` have created, by position.
+    async fn read_notes(
+        &self,
+        absorptions: &[Absorption],
+        period: &Range<Sequence>,
+    ) -> Result<BTreeMap<u64, TracedNote>> {
+        let bounds =
+            self.query(GetFirstNotePosition(period.start)).await?..self.query(GetFirstNotePosition(period.end)).await?;
+        let positions = absorptions.iter().flat_map(|(_, positions)| positions.iter().copied());
+        let mut positions = Vec::from_iter(positions.filter(|position| bounds.contains(position)));
+        check_count(positions.len() as u64)?;
+        positions.sort_unstable();
+        let queries = Vec::from_iter(
+            positions.chunks(PAGE_SIZE).map(|page| self.query_list(FindLeafOrigins(page.to_vec()), page.len())),
+        );
+        let origins: Vec<LeafOrigin> = stream::iter(queries).buffered(CONCURRENT_PAGE_COUNT).try_concat().await?;
+        let items = origins
+            .into_iter()
+            .zip(positions)
+            .map(|(origin, position)| (origin.sequence, (position, origin.output_index)));
+        let read_note = |(position, output_index), ProvenEntry { entry, operation, .. }| {
+            let credit = find_credit(&operation, output_index);
+            Ok(credit.map(|credit| {
+                (position, TracedNote { reference: entry.to_reference(), time_ms: entry.time_ms, credit })
+            }))
+        };
+        Ok(self.read_entries(items.collect(), read_note).await?.into_iter().collect())
+    }
+
+    /// Reads and verifies the entry of each item, and returns the results of `convert` in ledger order.
+    async fn read_entries<I: Send + 'static, T: Send + 'static>(
+        &self,
+        mut items: Vec<(Sequence, I)>,
+        convert: fn(I, ProvenEntry) -> Result<Option<T>>,
+    ) -> Result<Vec<T>> {
+        items.sort_by_key(|(sequence, _)| *sequence);
+        let (mut items, mut pages) = (items.into_iter(), Vec::new());
+        while items.len() > 0 {
+            pages.push(self.read_page(items.by_ref().take(PAGE_SIZE).collect(), convert));
+        }
+        stream::iter(pages).buffered(CONCURRENT_PAGE_COUNT).try_concat().await
+    }
+
+    pub(super) async fn read_page<I: Send + 'static, T: Send + 'static>(
+        &self,
+        items: Vec<(Sequence, I)>,
+        convert: fn(I, ProvenEntry) -> Result<Option<T>>,
+    ) -> Result<Vec<T>> {
+        let (sequences, items): (Vec<_>, Vec<_>) = items.into_iter().unzip();
+        let proven = self.query(GetEntries { sequences: sequences.clone(), certified_checkpoint: None }).await?;
+        ensure!(
+            proven.entries.iter().map(|proven| proven.entry.sequence).eq(sequences),
+            "the validator returned other entries"
+        );
+        let order = self.order.clone();
+        run_on_pool(self.context, move || {
+            verify_entries(order.get_committees(), &proven)?;
+            items.into_iter().zip(proven.entries).filter_map(|(item, entry)| convert(item, entry).transpose()).collect()
+        })
+        .await
+    }
+
+    pub(super) async fn query_list<T, Q>(&self, query: Q, expected_count: usize) -> Result<Vec<T>>
+    where
+        Q: TypedQuery<Output = Vec<T>> + Clone + Send,
+    {
+        let items = self.query(query).await?;
+        ensure!(
+            items.len() == expected_count,
+            "the validator returned {} items, expected {expected_count}",
+            items.len()
+        );
+        Ok(items)
+    }
+
+    /// Repeats `query` after a failure, so that a busy archive does not discard the pages that are already read.
+    pub(super) async fn query<Q: TypedQuery + Clone + Send>(&self, query: Q) -> Result<Q::Output> {
+        for _ in 1..QUERY_ATTEMPT_COUNT {
+            match self.ledger.query(query.clone()).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => tracing::debug!("retrying a ledger query: {error:#}"),
+            }
+            self.context.sleep(QUERY_RETRY_DELAY).await;
+        }
+        self.ledger.query(query).await
+    }
+}
+
+fn check_count(count: u64) -> Result<(), TooManyOperations> {
+    if count <= MAX_TRACED_OPERATIONS { Ok(()) } else { Err(TooManyOperations(count)) }
+}
+
+fn list_chains(keys: &BTreeMap<Month, MonthTracingKeys>) -> Vec<Chain> {
+    let mut chains = Vec::new();
+    for (&month, keys) in keys {
+        for (&account, key) in keys {
+            let subaccounts = (0..Subaccount::COUNT).flat_map(Subaccount::try_from);
+            chains.extend(subaccounts.map(|subaccount| Chain { account, month, subaccount, key: key.clone() }));
+        }
+    }
+    chains
+}
+
+/// Returns the operation with `index` in `chain`, or `None` if the entry only has the index key of that tag.
+fn read_operation(
+    (chain, index): (Chain, u64),
+    ProvenEntry { entry, operation, .. }: ProvenEntry,
+) -> Result<Option<Absorption>> {
+    let (content, debit) = match operation.to_proven_body() {
+        Some(ProvenBody::Sweep(body)) => (read_transition(&chain, index, &body.transition)?, Debit::Nothing),
+        Some(ProvenBody::Account(body)) => {
+            let debit = match body.kind {
+                AccountKind::Private { withdrawal, .. } => Debit::Private {
+                    escrow_elements: body.escrow_ciphertext,
+                    withdrawal: withdrawal.map(|withdrawal| (withdrawal.paying_bank, withdrawal.amount.into())),
+                },
+                AccountKind::Opening { .. } => Debit::Nothing,
+                AccountKind::Burn { amount, .. } => Debit::Burn(amount.into()),
+            };
+            (read_transition(&chain, index, &body.transition)?, debit)
+        }
+        Some(ProvenBody::Payment(_)) | None => return Ok(None),
+    };
+    let (reference, time_ms) = (entry.to_reference(), entry.time_ms);
+    Ok(content.map(|(state, positions)| {
+        (
+            TracedOperation { reference, time_ms, state, debit, notes: Vec::new(), has_undisclosed_notes: false },
+            positions,
+        )
+    }))
+}
+
+fn read_transition<const NOTE_COUNT: usize, const ELEMENT_COUNT: usize>(
+    &Chain { account, month, subaccount, ref key }: &Chain,
+    index: u64,
+    transition: &TransitionInputs<NOTE_COUNT, ELEMENT_COUNT>,
+) -> Result<Option<(TracedState, Vec<u64>)>> {
+    let &TransitionInputs { tracing_tag, ephemeral_key, balance_ciphertext, ref position_ciphertext, .. } = transition;
+    if tracing_tag != key.derive_tag(subaccount, index) {
+        return Ok(None);
+    }
+    let Ok(positions) = key.decrypt_positions::<NOTE_COUNT, ELEMENT_COUNT>(&ephemeral_key, position_ciphertext) else {
+        bail!("an operation of account {account} was committed with a forged proof");
+    };
+    let state = TracedState { account, subaccount, month, ephemeral_key, balance_ciphertext };
+    Ok(Some((state, positions.into_iter().flatten().collect())))
+}
+
+/// Returns the origin of output `output_index` of `operation`, unless it is a registration's note or a change.
+fn find_credit(operation: &Operation, output_index: u64) -> Option<Credit> {
+    match operation {
+        Operation::Bank(SignedAction { bank, action: BankAction::Deposit(deposit), .. }) => {
+            Some(Credit::Deposit(*bank, deposit.amount))
+        }
+        Operation::Effect(OrderEffect::Credit { amount, .. }) => Some(Credit::Seizure(*amount)),
+        _ => {
+            let (escrow, _) = operation.to_proven_body()?.get_escrow().filter(|_| output_index == 1)?;
+            Some(Credit::Payment(escrow.into()))
+        }
+    }
+}
