@@ -29,7 +29,9 @@ pub use encryption_key::{DecryptionKey, EncryptionKey};
 pub use identity::{IdentityCiphertext, IdentityRecord, IdentityRecordError};
 pub use key_generation::KeyGeneration;
 pub use key_set::{EscrowKeySet, KeyShare, RecoveryError};
-pub use result_key::{OpenError, ResultPublicKey, ResultSecretKey, SEALING_OVERHEAD, SealedChunk, SealedRecord};
+pub use result_key::{
+    OpenError, ResultPublicKey, ResultSecretKey, ResultSignature, SEALING_OVERHEAD, SealedChunk, SealedRecord,
+};
 pub use share_chunk::{
     BadShareEvidence, CHUNK_SIZE, ChunkError, ChunkHeader, ChunkTargets, DecryptionShare, EvidenceError, ShareChunk,
     SignedShareChunk, VerifiedShares,

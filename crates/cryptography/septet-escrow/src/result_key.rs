@@ -1,13 +1,19 @@
 //! Encryption of share chunks to an order's recipient, and of claims to a withdrawal's paying bank.
 //!
-//! This is HPKE (RFC 9180) in base mode with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and ChaCha20-Poly1305.
+//! This is HPKE (RFC 9180) in base mode with DHKEM(X25519, HKDF-SHA256), HKDF-SHA256 and ChaCha20-Poly1305. A court
+//! also signs its batches of orders with its key, by Ed25519 with the same scalar.
 
 use crate::SignedShareChunk;
 use borsh::{BorshDeserialize, BorshSerialize};
+use ed25519_dalek::{
+    VerifyingKey,
+    hazmat::{ExpandedSecretKey, raw_sign},
+};
 use hpke::{Deserializable, Kem as _, OpModeR, OpModeS, Serializable, aead::ChaCha20Poly1305, kdf::HkdfSha256};
 use rand::CryptoRng;
-use septet_crypto::{DecodeError, decode, encode};
+use septet_crypto::{DecodeError, Digest, PublicKey, Signature, decode, encode, hash_value};
 use std::{fmt, io};
+use zeroize::Zeroizing;
 
 type Kem = hpke::kem::X25519HkdfSha256;
 
@@ -35,6 +41,20 @@ impl ResultSecretKey {
     /// Returns the key by which an order names this recipient.
     pub fn get_public_key(&self) -> ResultPublicKey {
         ResultPublicKey(Kem::sk_to_pk(&self.0).to_bytes().into())
+    }
+
+    /// Signs `digest` with the Ed25519 key that has this key's scalar.
+    pub fn sign(&self, digest: &Digest) -> ResultSignature {
+        let mut bytes = Zeroizing::new([0; 64]);
+        self.0.write_exact(&mut bytes[..32]);
+        let nonce_prefix = Zeroizing::new(hash_value("septet/result-nonce-prefix/v1", &*bytes).0);
+        bytes[32..].copy_from_slice(&*nonce_prefix);
+        let secret_key = ExpandedSecretKey::from_bytes(&bytes);
+        let key = VerifyingKey::from(&secret_key);
+        ResultSignature {
+            key: PublicKey::from_bytes(key.as_bytes()).expect("a clamped scalar gives a point of prime order"),
+            signature: Signature(raw_sign::<sha2::Sha512>(&secret_key, &digest.0, &key).to_bytes()),
+        }
     }
 
     /// Decrypts and decodes `sealed`. The result is not yet verified.
@@ -115,6 +135,21 @@ impl BorshDeserialize for ResultPublicKey {
 }
 
 septet_crypto::impl_hex_format!(ResultPublicKey);
+
+/// An Ed25519 signature, with a public key whose Montgomery form is a [`ResultPublicKey`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ResultSignature {
+    key: PublicKey,
+    signature: Signature,
+}
+
+impl ResultSignature {
+    /// Returns the key whose holder has signed `digest`, or `None` if the signature is invalid.
+    pub fn find_signer(&self, digest: &Digest) -> Option<ResultPublicKey> {
+        let key = VerifyingKey::from_bytes(self.key.as_bytes()).ok()?;
+        self.key.verify(digest, &self.signature).then(|| ResultPublicKey(key.to_montgomery().to_bytes()))
+    }
+}
 
 /// A [`SignedShareChunk`], encrypted to one recipient.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -7,10 +7,12 @@
 
 #![warn(missing_docs)]
 
+mod account_text;
 mod bundle;
 mod chunk;
 mod collector;
 mod frame;
+pub mod holds;
 mod ledger_source;
 mod order;
 mod row;
@@ -18,6 +20,7 @@ mod sealed_bundle;
 mod summary;
 mod tracing;
 
+pub use account_text::{MIN_ACCOUNT_DIGITS, parse_account};
 pub use bundle::{BundleHeader, BundleReport, ChunkEvidence, open_bundle, verify_bundle};
 pub use chunk::is_target_of;
 pub use collector::{Collector, Event, Recipient};

@@ -5,9 +5,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use commonware_runtime::Supervisor as _;
 use septet_config::BankDirectory;
 use septet_console::{ErrorCode, model::*, time::get_time_ms};
-use septet_crypto::{AccountId, Digest, OrderId};
+use septet_crypto::{AccountId, Amount, Digest, OrderId};
+use septet_escrow::ResultSecretKey;
+use septet_evidence::holds::{BatchContent, ListedRow, SignedBatch};
 use septet_ledger::{
-    Approvable as _, Approved, CaseReference, Operation, Order, OrderAction, Rejection, Role, TargetLabel,
+    Approvable as _, Approved, CaseReference, Genesis, Operation, Order, OrderAction, Rejection, Role, TargetLabel,
 };
 use septet_link::{Client, TokioContext};
 use septet_messages::console::*;
@@ -89,6 +91,25 @@ impl MockConsole {
     }
 }
 
+/// Makes `offer` a hold of 6.00 whose document is a signed batch with a hold of 5.00.
+fn offer_inflated_batch(offer: &mut Offer, genesis: &Genesis) {
+    let (Proposal { order, details }, terms) = (&mut offer.proposal, HoldTerms::Hold { is_urgent: true });
+    let content = BatchContent {
+        ledger_id: order.ledger_id,
+        case: order.case.clone(),
+        legal_basis: details.legal_basis.clone(),
+        deadline_ms: details.deadline_ms,
+        terms,
+        list: format!("account;amount\n{};5.00", offer.targets[0]).into(),
+    };
+    let signed_batch = SignedBatch::sign(content, &ResultSecretKey::from_seed(&[7; 32]));
+    offer.document = signed_batch.to_bytes();
+    order.document_hash = Digest(Sha256::digest(&offer.document).into());
+    let batch = signed_batch.verify(genesis).unwrap();
+    let row = ListedRow { amount: Some(Amount(600)), ..batch.list.rows[0].clone() };
+    order.action = terms.build_action([(&row, batch.derive_case(&row).compute_hash(), 0)].into_iter()).unwrap();
+}
+
 /// Waits until the console of bank 2 has stored or discarded every announced order.
 async fn wait_for_downloads(consoles: &Consoles) {
     let database = septet_console::open_records(consoles.devnet.get_bank(to_bank(2))).unwrap();
@@ -168,6 +189,7 @@ fn ignores_invalid_orders_and_statements() {
         let mislabeled_id =
             mock.add_offer("other targets", |offer| offer.targets = vec![TargetLabel::Account(AccountId(2.into()))]);
         let endless_id = mock.add_offer("endless period", |offer| offer.proposal.order.approval_deadline_ms = u64::MAX);
+        let inflated_id = mock.add_offer("inflated batch", |offer| offer_inflated_batch(offer, &directory.genesis));
         let valid_id = mock.add_offer("valid", |_| {});
         mock.add_approval(honest_id, valid_id);
         mock.statements
@@ -185,7 +207,7 @@ fn ignores_invalid_orders_and_statements() {
         let page = consoles.get_maker(2).list_orders(&OrderFilter::default(), &PageQuery::default()).await?;
         let mut case_numbers: Vec<_> = page.items.iter().map(|order| &order.case_number).collect();
         case_numbers.sort();
-        assert_eq!(case_numbers, ["F-9", "endless period", "other targets", "valid"]);
+        assert_eq!(case_numbers, ["F-9", "endless period", "inflated batch", "other targets", "valid"]);
         assert_eq!(
             get_error_code(consoles.get_maker(2).approve_order(endless_id).await),
             Some(ErrorCode::InvalidInput)
@@ -194,6 +216,8 @@ fn ignores_invalid_orders_and_statements() {
             get_error_code(consoles.get_maker(2).approve_order(mislabeled_id).await),
             Some(ErrorCode::InvalidTargets)
         );
+        let error = consoles.get_maker(2).approve_order(inflated_id).await.unwrap_err();
+        assert_eq!(error.message, "the order differs from row 2 of the signed batch");
         let detail = consoles.wait_until(2, honest_id, |detail| detail.order.approval_count >= 4).await;
         assert_eq!((detail.order.status, detail.banks[6].decision), (OrderStatus::Pending, None));
         check_forged_relay(&mut consoles, honest_id).await;

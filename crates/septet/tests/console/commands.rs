@@ -11,7 +11,7 @@ use serde_json::Value;
 use crate::consoles::*;
 
 /// Runs the words of `command` in the devnet's directory, and returns the result and the error code, if any.
-fn run_command(consoles: &Consoles, command: &str, input: &str) -> (Value, Value) {
+pub fn run_command(consoles: &Consoles, command: &str, input: &str) -> (Value, Value) {
     let mut process = Command::new(EXECUTABLE);
     process.arg("--json").args(command.split_whitespace()).current_dir(&consoles.devnet.path);
     let mut child = process.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
@@ -23,13 +23,13 @@ fn run_command(consoles: &Consoles, command: &str, input: &str) -> (Value, Value
     (result, error["error"]["code"].clone())
 }
 
-fn run_successfully(consoles: &Consoles, command: &str) -> Value {
+pub fn run_successfully(consoles: &Consoles, command: &str) -> Value {
     let (result, code) = run_command(consoles, command, "");
     assert_eq!(code, Value::Null, "{command}");
     result
 }
 
-fn format_order_command(bank: u8, role: &str, arguments: &str) -> String {
+pub fn format_order_command(bank: u8, role: &str, arguments: &str) -> String {
     format!("order {arguments} --credentials bank-{bank}/officers/{role}-1.json")
 }
 
@@ -58,7 +58,7 @@ async fn freezes_a_list_with_amounts_only_after_a_confirmation() {
     assert_eq!(result["preview"]["ambiguities"][0]["text"], "500.00");
     let request = septet_console::model::OrderRequest::new_sample(septet_ledger::OrderKind::Freeze, "C-8", [list]);
     let error = consoles.get_maker(1).propose_order(&request).await.unwrap_err();
-    assert!(error.to_string().contains("whole balance"), "{error}");
+    assert!(error.to_string().contains("whole balance") && error.to_string().contains("enter a hold"), "{error}");
     assert_eq!(run_successfully(consoles, &format_order_command(1, "auditor", "list"))["total_count"], 0);
     let order = &run_successfully(consoles, &format!("{proposal} --accept-ambiguities"))["order"];
     assert_eq!(order["status"], "draft");

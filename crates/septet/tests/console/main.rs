@@ -9,6 +9,7 @@ mod common;
 mod consoles;
 mod customers;
 mod deposits;
+mod holds;
 mod order_decisions;
 mod orders;
 mod outages;

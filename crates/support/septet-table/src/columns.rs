@@ -53,6 +53,11 @@ impl<'a, const N: usize> Record<'a, N> {
         self.row.is_comma_separated()
     }
 
+    /// Returns whether both rows are of a text file, and this one has more cells, counting empty ones.
+    pub fn is_wider_than(&self, other: &Self) -> bool {
+        self.row.is_wider_than(other.row)
+    }
+
     /// Reports that the caller does not use the row.
     pub fn create_report(&self, cause: &str) -> ReportedRow {
         self.row.create_report(cause)

@@ -4,6 +4,7 @@
 //! [`Table::extract_list`] finds a list of values by its content. Both read what a spreadsheet displays, and report
 //! every row that they do not use.
 
+pub mod amount;
 mod columns;
 mod delimited;
 mod list;

@@ -7,6 +7,7 @@ mod books;
 mod bundles;
 mod frames;
 mod generator;
+mod holds;
 mod ledger;
 mod mailbox;
 mod oblivious;
@@ -36,6 +37,7 @@ pub fn list_decoders() -> Vec<Decoder> {
         binary::DECODERS,
         books::DECODERS,
         frames::DECODERS,
+        holds::DECODERS,
         mailbox::DECODERS,
         oblivious::DECODERS,
         text::DECODERS,

@@ -11,6 +11,7 @@ from .bundle import Evidence, verify_bundle
 from .committees import verify_certificate, verify_chain_file
 from .encoding import VerificationError, require
 from .genesis import Genesis, parse_genesis
+from .holds import HOLD_SIGNATURE, verify_hold_bundle
 from .operations import Sweep
 from .receipts import verify_operation, verify_receipt
 from .statement_bundle import STATEMENT_MAGIC, StatementEvidence, verify_statement_bundle
@@ -28,9 +29,7 @@ def build_parser() -> argparse.ArgumentParser:
     certificate.add_argument("--reference", type=str.upper, help="require this payment reference")
     certificate.add_argument("--operation-hash", metavar="HASH", type=str.lower, help="require this operation hash")
     certificate.set_defaults(build_report=build_certificate_report)
-    evidence = commands.add_parser(
-        "evidence", help="verify the evidence bundle of a reveal, identify or statement order"
-    )
+    evidence = commands.add_parser("evidence", help="verify the evidence bundle of an order")
     evidence.add_argument("path", metavar="FILE", type=Path, help="the evidence bundle")
     evidence.set_defaults(build_report=build_evidence_report)
     receipt = commands.add_parser("receipt", help="verify a payer's receipt")
@@ -80,6 +79,8 @@ def build_certificate_report(arguments: argparse.Namespace, genesis: Genesis) ->
 
 def build_evidence_report(arguments: argparse.Namespace, genesis: Genesis) -> dict[str, object]:
     with arguments.path.open("rb") as file:
+        if file.peek(len(HOLD_SIGNATURE)).startswith(HOLD_SIGNATURE):
+            return verify_hold_bundle(file.read(), genesis)
         if not file.peek(len(STATEMENT_MAGIC)).startswith(STATEMENT_MAGIC):
             evidence = verify_bundle(file, genesis)
             return describe_order(evidence, genesis) | {"rows": evidence.rows}

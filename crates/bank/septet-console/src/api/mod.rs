@@ -3,6 +3,7 @@
 mod audit_log;
 mod customers;
 mod health;
+mod holds;
 mod officers;
 mod orders;
 mod results;
@@ -31,6 +32,7 @@ pub(crate) fn create_router() -> Routes {
         .merge(audit_log::create_routes())
         .merge(customers::create_routes())
         .merge(health::create_routes())
+        .merge(holds::create_routes())
         .merge(officers::create_routes())
         .merge(orders::create_routes())
         .merge(results::create_routes())

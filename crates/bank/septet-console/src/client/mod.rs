@@ -1,5 +1,7 @@
 //! A typed client of the operator API.
 
+mod holds;
+
 use std::{io::Write, path::Path, time::Duration};
 
 use reqwest::{Method, RequestBuilder, Response};

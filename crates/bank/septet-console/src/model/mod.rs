@@ -3,6 +3,7 @@
 mod audit;
 mod customer;
 mod health;
+mod hold;
 mod officer;
 mod order;
 mod order_status;
@@ -11,6 +12,7 @@ mod result;
 pub use audit::*;
 pub use customer::*;
 pub use health::*;
+pub use hold::*;
 pub use officer::*;
 pub use order::*;
 pub use order_status::*;

@@ -2,12 +2,12 @@
 
 use std::{collections::BTreeSet, fmt::Display};
 
-use septet_crypto::{BankId, Digest, OrderId};
+use septet_crypto::{AccountId, BankId, Digest, OrderId};
 use septet_escrow::ResultPublicKey;
 use septet_ledger::{OrderKind, Recipients};
 use serde::{Deserialize, Serialize};
 
-use super::{OrderStatus, Page, define_text_enum};
+use super::{OrderStatus, Page, RowSummary, define_text_enum};
 use crate::{
     ConsoleError,
     time::{DAY_MS, get_time_ms},
@@ -23,9 +23,18 @@ pub const COURT_KEY_WARNING: &str =
     "Whoever holds the court key can read the result. Approve only if the court's document states exactly this key.";
 
 /// Every kind of order.
-pub const ORDER_KINDS: &[OrderKind] = &[OrderKind::Freeze, OrderKind::Unfreeze, OrderKind::Reveal, OrderKind::Identify];
+pub const ORDER_KINDS: &[OrderKind] = &[
+    OrderKind::Freeze,
+    OrderKind::Unfreeze,
+    OrderKind::Reveal,
+    OrderKind::Identify,
+    OrderKind::Hold,
+    OrderKind::LiftHold,
+    OrderKind::Seize,
+    OrderKind::Balances,
+];
 
-mod base64_bytes {
+pub(super) mod base64_bytes {
     use base64::{Engine as _, engine::general_purpose::STANDARD};
     use serde::{Deserialize as _, Deserializer, Serializer};
 
@@ -61,7 +70,8 @@ pub struct OrderRequest {
     /// The court's document, in Base64.
     #[serde(with = "base64_bytes")]
     pub document: Vec<u8>,
-    /// A text, CSV or XLSX file in Base64: payment references, accounts, or the id of the freeze to lift.
+    /// A text, CSV or XLSX file in Base64: payment references, accounts, or the id of the freeze to lift. A hold, a
+    /// lift of holds or a seizure has a CSV, XLSX or JSON list of rows.
     #[serde(with = "base64_bytes")]
     pub targets: Vec<u8>,
     /// The column to read, if several contain targets.
@@ -73,7 +83,7 @@ pub struct OrderRequest {
     /// whatever amounts the file names.
     #[serde(default)]
     pub accept_ambiguities: bool,
-    /// Whether a freeze may name accounts that no bank has registered. Otherwise they count as mistyped.
+    /// Whether a freeze or a hold may name accounts that no bank has registered. Otherwise they count as mistyped.
     #[serde(default)]
     pub allow_unregistered: bool,
     /// The banks that may read the result of a reveal or identify order.
@@ -81,6 +91,11 @@ pub struct OrderRequest {
     pub recipient_banks: BTreeSet<BankId>,
     /// The court's key, if the court receives the result directly.
     pub court_key: Option<ResultPublicKey>,
+    /// Whether a hold takes effect at once, and not with the next routine holds.
+    #[serde(default)]
+    pub is_urgent: bool,
+    /// The account that receives a seizure.
+    pub court_account: Option<AccountId>,
 }
 
 impl OrderRequest {
@@ -106,6 +121,8 @@ impl OrderRequest {
             allow_unregistered: true,
             recipient_banks: BankId::ALL.into_iter().take(recipient_count).collect(),
             court_key: None,
+            is_urgent: false,
+            court_account: None,
         }
     }
 }
@@ -177,6 +194,8 @@ pub struct OrderPreview {
     pub ambiguities: Vec<RowReport>,
     /// The most recent overlapping orders.
     pub overlaps: Page<Overlap>,
+    /// The totals and the first 100 valid rows of a hold, a lift of holds or a seizure.
+    pub rows: Option<RowSummary>,
 }
 
 /// An order as the queue lists it.
@@ -236,6 +255,10 @@ pub struct OrderRecord {
     pub sequence: Option<u64>,
     /// The block time at which the order was committed.
     pub committed_ms: Option<u64>,
+    /// The key that has signed the document, if that is a court's batch and the order agrees with it.
+    pub batch_key: Option<ResultPublicKey>,
+    /// Number of rows of a committed hold, lift of holds or seizure that the ledger has refused.
+    pub refused_row_count: usize,
 }
 
 impl OrderRecord {
@@ -345,6 +368,12 @@ pub struct OrderReview {
     pub revocation_sequence: Option<u64>,
     /// Why the ledger could not be read. Only `overlaps` is then complete.
     pub ledger_error: Option<String>,
+    /// The totals and the first rows of a hold, a lift of holds or a seizure.
+    pub rows: Option<RowSummary>,
+    /// Whether this bank has confirmed that the holds of an open seizure have caught its amounts.
+    pub is_seizure_confirmed: bool,
+    /// Why it has not.
+    pub seizure_error: Option<String>,
 }
 
 define_text_enum! {

@@ -38,6 +38,8 @@ define_text_enum! {
         Xlsx,
         /// The evidence bundle, which `septet audit verify` checks offline.
         Evidence,
+        /// The list inside a court's signed batch.
+        SignedList,
         /// The evidence bundle with its shares encrypted to the court's key.
         CourtPackage,
     }

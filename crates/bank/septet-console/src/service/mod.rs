@@ -3,12 +3,15 @@
 //! A domain depends only on those that [`Console::open`] creates before it. Every method that takes an [`Officer`]
 //! checks the officer's permission itself.
 
+#![allow(clippy::too_many_arguments, reason = "a constructor names each domain that its own depends on")]
+
 pub(crate) mod audit;
 pub(crate) mod banks;
 pub(crate) mod customers;
 mod environment;
 mod exported_file;
 pub(crate) mod health;
+pub(crate) mod holds;
 pub(crate) mod intake;
 pub(crate) mod ledger;
 pub(crate) mod officers;
@@ -41,6 +44,7 @@ use self::{
     customers::Customers,
     environment::Environment,
     health::Health,
+    holds::Holds,
     intake::Intake,
     ledger::{Ledger, to_ledger_error},
     officers::Officers,
@@ -80,6 +84,7 @@ pub(crate) struct Console {
     pub customers: Arc<Customers>,
     pub transfers: Arc<Transfers>,
     pub order_store: Arc<OrderStore>,
+    pub holds: Arc<Holds>,
     pub results: Arc<Results>,
     pub orders: Arc<Orders>,
     pub intake: Arc<Intake>,
@@ -105,10 +110,12 @@ impl Console {
             let transfers =
                 Transfers::new(&environment, &banks, &ledger, &operations, &audit_log, &receipts, &customers);
             let order_store = OrderStore::new(&environment);
-            let results = Results::new(&environment, &banks, &ledger, &operations, &audit_log, &order_store);
-            let orders = Orders::new(&environment, &banks, &ledger, &peers, &audit_log, &order_store, &results);
-            let intake = Intake::new(&environment, &ledger, &audit_log, &order_store, &orders);
-            let queue = OrderQueue::new(&environment, &banks, &ledger, &audit_log, &order_store, &results, &orders);
+            let holds = Holds::new(&environment, &ledger, &operations, &audit_log, &order_store);
+            let results = Results::new(&environment, &banks, &ledger, &operations, &audit_log, &order_store, &holds);
+            let orders = Orders::new(&environment, &banks, &ledger, &peers, &audit_log, &order_store, &holds, &results);
+            let intake = Intake::new(&environment, &ledger, &audit_log, &order_store, &holds, &orders);
+            let queue =
+                OrderQueue::new(&environment, &banks, &ledger, &audit_log, &order_store, &holds, &results, &orders);
             let reconciler =
                 Reconciler::new(&environment, &banks, &ledger, &audit_log, &customers, &transfers, &results, &orders);
             let health = Health::new(&environment, &banks, &ledger, &peers);
@@ -129,6 +136,7 @@ impl Console {
                 customers,
                 transfers,
                 order_store,
+                holds,
                 results,
                 orders,
                 intake,

@@ -21,6 +21,7 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     include_str!("schema/records_restarts.sql"),
     include_str!("schema/records_receipts.sql"),
     include_str!("schema/records_order_status.sql"),
+    include_str!("schema/records_holds.sql"),
     include_str!("schema/records_account_statements.sql"),
     include_str!("schema/records_books.sql"),
     include_str!("schema/records_persons.sql"),

@@ -5,9 +5,10 @@ use maud::{DOCTYPE, Markup, html};
 use super::{components::capitalize, session::Session};
 use crate::service::{Console, Officer, Permission};
 
-const SECTIONS: [(&str, &str, Option<Permission>); 9] = [
+const SECTIONS: &[(&str, &str, Option<Permission>)] = &[
     ("/orders", "Court orders", Some(Permission::ViewOrders)),
     ("/freezes", "Active freezes", Some(Permission::ViewOrders)),
+    ("/holds", "Active holds", Some(Permission::ViewOrders)),
     ("/customers", "Customers", Some(Permission::ViewCustomers)),
     ("/payouts", "Withdrawals", Some(Permission::ViewCustomers)),
     ("/transfer-requests", "Transfer requests", Some(Permission::ViewCustomers)),
@@ -20,7 +21,7 @@ const SECTIONS: [(&str, &str, Option<Permission>); 9] = [
 /// Returns the path and the label of each section that `officer` may open.
 pub(super) fn list_sections(officer: &Officer) -> impl Iterator<Item = (&'static str, &'static str)> {
     let is_permitted = |permission: Option<_>| permission.is_none_or(|permission| officer.has_permission(permission));
-    SECTIONS.into_iter().filter(move |section| is_permitted(section.2)).map(|(path, label, _)| (path, label))
+    SECTIONS.iter().copied().filter(move |section| is_permitted(section.2)).map(|(path, label, _)| (path, label))
 }
 
 fn render_document(console: &Console, title: &str, class: &str, body: Markup) -> Markup {

@@ -7,6 +7,7 @@ mod deposits;
 mod enrollment;
 mod form;
 mod health;
+mod holds;
 mod intake;
 mod layout;
 mod officers;
@@ -66,6 +67,7 @@ pub(crate) fn create_router(console: Arc<Console>) -> Routes {
         .merge(password::create_routes())
         .merge(orders::create_routes())
         .merge(intake::create_routes(console.clone()))
+        .merge(holds::create_routes())
         .merge(results::create_routes())
         .merge(customers::create_routes())
         .merge(registration::create_routes())

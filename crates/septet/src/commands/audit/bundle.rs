@@ -18,7 +18,7 @@ use std::io::{BufReader, Read, Seek, Write};
 use std::path::{Path, PathBuf};
 
 /// Creates `path`, readable by its owner only, if and when `write_content` succeeds.
-fn create_result_file<T>(path: &Path, write_content: impl FnOnce(&mut File) -> Result<T>) -> Result<T> {
+pub(super) fn create_result_file<T>(path: &Path, write_content: impl FnOnce(&mut File) -> Result<T>) -> Result<T> {
     ensure!(!path.exists(), "{} exists; choose another path or delete it", path.display());
     let describe_failure = || format!("cannot write {}", path.display());
     let directory = std::path::absolute(path)?.parent().with_context(describe_failure)?.to_owned();
@@ -37,11 +37,11 @@ fn has_signature(path: &Path, signatures: &[&[u8]]) -> Result<bool> {
     Ok(signatures.iter().any(|signature| start.starts_with(signature)))
 }
 
-fn create_evidence_error(path: &Path) -> CodedError {
+pub(super) fn create_evidence_error(path: &Path) -> CodedError {
     CodedError { code: "invalid_evidence".into(), message: format!("{} is not valid evidence", path.display()) }
 }
 
-fn read_result_key(path: &Path) -> Result<ResultSecretKey> {
+pub(super) fn read_result_key(path: &Path) -> Result<ResultSecretKey> {
     Ok(ResultSecretKey::from_seed(&*SecretStore::read_seed_file(path)?))
 }
 
@@ -121,11 +121,19 @@ pub struct VerifyOptions {
     /// Write the verified rows to this CSV file
     #[arg(long, value_name = "FILE")]
     rows: Option<PathBuf>,
+    /// Compare the evidence of a hold, lift or seizure with this signed batch, and report the rows that it leaves out
+    #[arg(long, value_name = "FILE")]
+    batch: Option<PathBuf>,
 }
 
 impl VerifyOptions {
     pub fn run(self, output: Output) -> Result<()> {
         let (committees, path) = (self.genesis.read_committees()?, self.bundle.display());
+        if has_signature(&self.bundle, &[septet_evidence::holds::HoldBundle::SIGNATURE])? {
+            let paths = (self.rows.as_deref(), self.batch.as_deref());
+            return super::holds::verify_bundle(&self.bundle, &committees, paths, output);
+        }
+        ensure!(self.batch.is_none(), "--batch applies only to the evidence of a hold, lift or seizure");
         if has_signature(&self.bundle, &[StatementBundle::SIGNATURE, SealedStatement::SIGNATURE])? {
             return self.verify_statement(&committees, output);
         }

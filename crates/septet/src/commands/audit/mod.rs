@@ -4,6 +4,7 @@ mod batch;
 pub(super) mod books;
 mod bundle;
 pub(super) mod certificate;
+mod holds;
 mod ledger;
 
 use crate::output::Output;
@@ -27,6 +28,8 @@ pub enum AuditCommand {
     CourtKey(bundle::CourtKeyOptions),
     /// Decrypt a sealed bundle offline with a court key, and write the evidence bundle
     Open(bundle::OpenOptions),
+    /// Sign a list of holds, lifts or seizures offline with a court key, for a bank to enter as one order
+    SignBatch(holds::SignOptions),
     /// List the invalid batches that other banks signed and sent to this bank's workers
     InvalidBatches(batch::ListOptions),
     /// Check offline that a bank signed an invalid batch
@@ -41,6 +44,7 @@ impl AuditCommand {
             Self::Ledger(options) => options.run(output),
             Self::CourtKey(options) => options.run(output),
             Self::Open(options) => options.run(output),
+            Self::SignBatch(options) => options.run(output),
             Self::InvalidBatches(options) => options.run(output),
             Self::Batch(options) => options.run(output),
         }

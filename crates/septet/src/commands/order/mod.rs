@@ -1,5 +1,6 @@
 //! `septet order`.
 
+pub(super) mod holds;
 mod propose;
 mod result;
 mod show;
@@ -11,11 +12,11 @@ use clap::{Args, Subcommand};
 use septet_console::{
     ConsoleClient,
     model::{
-        MAX_BULK_APPROVALS, MAX_PAGE_SIZE, ORDER_KINDS, OfficerRole, OrderFile, OrderFilter, OrderStatus, OrderView,
-        PageQuery,
+        HoldFilter, MAX_BULK_APPROVALS, MAX_PAGE_SIZE, ORDER_KINDS, OfficerRole, OrderFile, OrderFilter, OrderStatus,
+        OrderView, PageQuery,
     },
 };
-use septet_crypto::{OrderId, hash_value};
+use septet_crypto::{AccountId, OrderId, hash_value};
 use septet_ledger::OrderKind;
 
 use super::console_access::{CredentialsOption, PageOptions, create_enum_parser, save_download};
@@ -33,6 +34,26 @@ pub struct OrderCommand {
 enum Action {
     /// Check a court order and store it as a draft, which a checker's approval sends to the other banks (maker)
     Propose(Box<propose::ProposeOptions>),
+    /// Check a court's signed batch of holds, lifts or seizures, and store it as one draft (maker)
+    ProposeBatch(holds::BatchOptions),
+    /// List the rows of a hold, lift or seizure with their outcomes; --search takes an account, a case or a status
+    Outcomes {
+        /// The order
+        order_id: OrderId,
+        #[command(flatten)]
+        page: PageOptions,
+    },
+    /// List active holds, and what each has caught
+    Holds {
+        /// An account id or an address
+        #[arg(value_parser = septet_console::parse_account, required_unless_present = "order_id")]
+        account: Option<AccountId>,
+        /// List the holds on the accounts of this order instead
+        #[arg(long = "order", conflicts_with = "account")]
+        order_id: Option<OrderId>,
+        #[command(flatten)]
+        page: PageOptions,
+    },
     /// List orders, most urgent first; --search takes words of the case, a target or an order id
     List {
         /// A predefined selection
@@ -51,7 +72,8 @@ enum Action {
     Show {
         /// The order
         order_id: OrderId,
-        /// First wait this long for the order to be committed and its result complete, and fail if it is not
+        /// First wait this long for the order to be committed and its result complete, and fail if it is not or if
+        /// the ledger has refused a row
         #[arg(long, value_name = "SECONDS")]
         wait: Option<u64>,
     },
@@ -106,6 +128,11 @@ impl OrderCommand {
         let client = self.credentials.create_client();
         match self.action {
             Action::Propose(options) => options.propose_order(&client?, output).await,
+            Action::ProposeBatch(options) => options.propose_batch(&client?, output).await,
+            Action::Outcomes { order_id, page } => holds::print_outcomes(&client?, order_id, page, output).await,
+            Action::Holds { account, order_id, page } => {
+                holds::print_holds(&client?, HoldFilter { account, order_id }, page, output).await
+            }
             Action::List { view, kind, status, page } => {
                 let page = client?.list_orders(&OrderFilter { view, kind, status }, &page.into()).await?;
                 output.print(&page, show::format_queue(&page))
@@ -159,10 +186,19 @@ async fn show_order(
         ensure!(detail.order.status == OrderStatus::Committed, "the order's status is {}", detail.order.status);
     }
     let review = client.get_order_review(order_id).await?;
-    let text = format!("{}\n{}", show::format_detail(&detail), show::format_review(&detail.order, &review));
+    let mut text = format!("{}\n{}", show::format_detail(&detail), show::format_review(&detail.order, &review));
+    if let Some(summary) = &review.rows {
+        text += &format!("\n{}", holds::format_summary(summary, &client.get_profile().await?.currency));
+    }
     let mut report = serde_json::to_value(&detail)?;
     report["review"] = serde_json::to_value(&review)?;
-    output.print(&report, text.trim_end())
+    output.print(&report, text.trim_end())?;
+    let (refused_count, row_count) = (detail.order.refused_row_count, detail.order.target_count);
+    ensure!(
+        timeout.is_none() || refused_count == 0,
+        "the ledger has refused {refused_count} of the {row_count} rows; list them with `septet order outcomes {order_id} --search refused`"
+    );
+    Ok(())
 }
 
 impl ApproveOptions {

@@ -2,17 +2,18 @@
 
 use std::path::PathBuf;
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use septet_console::{
     ConsoleClient, ErrorCode,
-    model::{MAX_DOCUMENT_BYTES, ORDER_KINDS, OrderPreview, OrderRequest, OrderStatus, Overlap, RowReport},
+    model::{MAX_DOCUMENT_BYTES, ORDER_KINDS, OrderPreview, OrderRequest, OrderStatus, Overlap, RowReport, has_rows},
     time::parse_time,
 };
 use septet_crypto::BankId;
 use septet_ledger::OrderKind;
 use septet_table::{MAX_FILE_BYTES, read_bounded_file};
 
+use super::holds::{RowOptions, TermOptions, format_summary};
 use crate::{commands::console_access::create_enum_parser, output::Output};
 
 #[derive(Args)]
@@ -20,10 +21,11 @@ pub struct ProposeOptions {
     /// What the order does
     #[arg(value_parser = create_enum_parser(ORDER_KINDS))]
     kind: OrderKind,
-    /// Payment references (reveal), accounts (freeze, identify), or the id of one freeze order (unfreeze)
+    /// Payment references (reveal), accounts (freeze, identify, balances), the id of one freeze order (unfreeze), or
+    /// one debtor's account (hold, lift_hold, seize)
     #[arg(required_unless_present = "targets_file", conflicts_with = "targets_file")]
     targets: Vec<String>,
-    /// Read the targets from a text, CSV or XLSX file
+    /// Read the targets from a text, CSV or XLSX file, or the rows of a hold, lift or seizure from CSV, XLSX or JSON
     #[arg(long, value_name = "FILE")]
     targets_file: Option<PathBuf>,
     /// The heading or letter of the column to read if several contain targets, or "all"
@@ -56,13 +58,17 @@ pub struct ProposeOptions {
     /// The court's public key, if the court receives the result directly
     #[arg(long)]
     court_key: Option<String>,
+    #[command(flatten)]
+    row: RowOptions,
+    #[command(flatten)]
+    terms: TermOptions,
     /// Propose the valid targets although other rows are invalid
     #[arg(long)]
     exclude_invalid_rows: bool,
     /// Propose the targets although the list is ambiguous. A freeze holds whole balances, whatever amounts it names
     #[arg(long)]
     accept_ambiguities: bool,
-    /// Also freeze accounts that no bank has registered, instead of reporting them as mistyped
+    /// Also freeze or hold accounts that no bank has registered, instead of reporting them as mistyped
     #[arg(long)]
     allow_unregistered: bool,
     /// Print the preview with the first 100 valid targets, and store nothing
@@ -73,34 +79,16 @@ pub struct ProposeOptions {
 impl ProposeOptions {
     pub async fn propose_order(self, client: &ConsoleClient, output: Output) -> Result<()> {
         let is_dry_run = self.dry_run;
-        let request = self.read_request()?;
-        let progress = output.start_progress("Checking the targets", None);
-        let preview = client.preview_order(&request).await?;
-        let refusal = find_refusal(&request, &preview);
-        let order = if refusal.is_none() && !is_dry_run { Some(client.propose_order(&request).await?) } else { None };
-        progress.finish_and_clear();
-
-        let mut text = format_preview(&preview);
-        if is_dry_run {
-            text.extend(preview.first_targets.iter().map(|row| format!("Valid {}: {}\n", row.location, row.target)));
-        }
-        if let Some(order) = order.as_ref().filter(|order| order.status != OrderStatus::Draft) {
-            text += &format!("Order {} has the same content, and its status is {}.", order.order_id, order.status);
-        } else if let Some(order) = &order {
-            text += &format!(
-                "Stored a draft. A checker sends it to the other banks with:\n  septet order approve {}",
-                order.order_id
-            );
-        }
-        output.print(&serde_json::json!({ "order": order, "preview": preview }), text)?;
-        refusal.map_or(Ok(()), |message| Err(ErrorCode::InvalidTargets.with_message(message).into()))
+        submit_request(client, self.read_request()?, is_dry_run, output).await
     }
 
     fn read_request(self) -> Result<OrderRequest> {
         let targets = match &self.targets_file {
             Some(path) => read_bounded_file(path, MAX_FILE_BYTES).context("invalid --targets-file")?,
+            None if has_rows(self.kind) => self.row.to_list(&self.targets)?,
             None => self.targets.join("\n").into(),
         };
+        ensure!(has_rows(self.kind) || self.row.is_empty(), "only a hold, a lift_hold or a seize order has an amount");
         Ok(OrderRequest {
             kind: self.kind,
             court: self.court,
@@ -116,10 +104,43 @@ impl ProposeOptions {
             exclude_invalid_rows: self.exclude_invalid_rows,
             accept_ambiguities: self.accept_ambiguities,
             allow_unregistered: self.allow_unregistered,
+            is_urgent: self.terms.urgent,
+            court_account: self.terms.court_account,
             recipient_banks: self.recipients.into_iter().collect(),
             court_key: self.court_key.map(|key| key.parse()).transpose().context("invalid --court-key")?,
         })
     }
+}
+
+/// Prints the preview of `request`, and stores it as a draft unless the preview has objections.
+pub async fn submit_request(
+    client: &ConsoleClient,
+    request: OrderRequest,
+    is_dry_run: bool,
+    output: Output,
+) -> Result<()> {
+    let progress = output.start_progress("Checking the targets", None);
+    let preview = client.preview_order(&request).await?;
+    let refusal = find_refusal(&request, &preview);
+    let order = if refusal.is_none() && !is_dry_run { Some(client.propose_order(&request).await?) } else { None };
+    progress.finish_and_clear();
+
+    let mut text = format_preview(&preview);
+    if let Some(summary) = &preview.rows {
+        text += &format_summary(summary, &client.get_profile().await?.currency);
+    } else if is_dry_run {
+        text.extend(preview.first_targets.iter().map(|row| format!("Valid {}: {}\n", row.location, row.target)));
+    }
+    if let Some(order) = order.as_ref().filter(|order| order.status != OrderStatus::Draft) {
+        text += &format!("Order {} has the same content, and its status is {}.", order.order_id, order.status);
+    } else if let Some(order) = &order {
+        text += &format!(
+            "Stored a draft. A checker sends it to the other banks with:\n  septet order approve {}",
+            order.order_id
+        );
+    }
+    output.print(&serde_json::json!({ "order": order, "preview": preview }), text)?;
+    refusal.map_or(Ok(()), |message| Err(ErrorCode::InvalidTargets.with_message(message).into()))
 }
 
 /// Returns why the console would not store `request`.
@@ -132,7 +153,8 @@ fn find_refusal(request: &OrderRequest, preview: &OrderPreview) -> Option<&'stat
         None
     } else if request.kind == OrderKind::Freeze {
         Some(
-            "nothing was proposed, because the list is ambiguous; a freeze cannot be limited to an amount, so pass \
+            "nothing was proposed, because the list is ambiguous; a freeze cannot be limited to an amount, which \
+             needs `order propose hold`; pass \
              --accept-ambiguities only if the court orders the whole balance of each valid account to be frozen",
         )
     } else {

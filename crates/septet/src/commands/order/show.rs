@@ -81,6 +81,7 @@ pub fn format_detail(OrderDetail { order, banks, progress }: &OrderDetail) -> St
         ("Target error", format_optional(order.target_error.as_ref())),
         ("Recipient banks", format_banks(recipients.iter().flat_map(|recipients| &recipients.banks))),
         ("Court key", format_optional(recipients.and_then(|recipients| recipients.court_key))),
+        ("Batch signed by", format_optional(order.batch_key)),
         ("Lifts", format_optional(order.lifts)),
         ("Lifted by", format_optional(order.lifted_by)),
         ("Maker", format_optional(order.maker.as_ref())),
@@ -117,6 +118,12 @@ pub fn format_review(order: &OrderRecord, review: &OrderReview) -> String {
     let format_count = |count: usize| format_optional((count > 0).then_some(count));
     let fields = format_fields(&[
         ("Court key check", court_key_note.into()),
+        (
+            "Seizure check",
+            format_optional(
+                review.seizure_error.as_deref().or(review.is_seizure_confirmed.then_some("confirmed by this bank")),
+            ),
+        ),
         ("Withdrawal", revocation_note),
         ("Ledger error", format_optional(review.ledger_error.as_ref())),
         ("Not registered", format_count(review.unregistered_count)),

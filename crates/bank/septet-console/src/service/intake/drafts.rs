@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use rusqlite::Connection;
 use septet_crypto::{DecodeError, Digest, OrderId, hash_value, parse_pasted_text};
+use septet_evidence::holds::{HoldList, ListedRow, list_order_rows};
 use septet_ledger::{
-    CaseReference, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MIN_RECIPIENT_BANKS, Order, OrderAction, OrderKind,
-    Recipients, TargetLabel,
+    CaseReference, MAX_BALANCE_ACCOUNTS, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MIN_RECIPIENT_BANKS, Order,
+    OrderAction, OrderError, OrderKind, Recipients, TargetLabel,
 };
 use septet_messages::console::{IntakeDetails, ListReport, Proposal, SignedProposal};
 use septet_table::RowLocation;
@@ -20,10 +21,13 @@ use crate::{
     ErrorCode, Result,
     error::require,
     model::{
-        MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, Overlap, Page, RowReport, TargetRow, has_result,
+        HoldTerms, MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, OrderRow, Overlap, Page, RowReport,
+        RowSummary, RowTotals, TargetRow, has_result,
     },
     service::{
-        Officer, Permission, is_control_character,
+        Officer, Permission,
+        holds::{ProposedList, check_single_approval},
+        is_control_character,
         order_store::{OrderContent, compute_intake_hash, find_order, load_order, read_order},
         orders::{
             MAX_AMBIGUITY_BYTES, MAX_APPROVAL_PERIOD_DAYS, MAX_DESCRIBED_AMBIGUITIES, build_action,
@@ -50,6 +54,7 @@ pub(crate) struct PreparedOrder {
     content: OrderContent,
     /// The first row of each target in `content`.
     locations: Vec<RowLocation>,
+    proposed_list: Option<ProposedList>,
     /// Identifies an order that is entered again.
     intake_hash: String,
     has_explicit_approval_deadline: bool,
@@ -92,7 +97,11 @@ impl PreparedOrder {
         require!(*target_count > 0, InvalidTargets, "the list has no valid target");
         if let Some(RowReport { location, text, cause }) = ambiguities.first().filter(|_| !accept_ambiguities) {
             let is_freeze = self.get_proposal().order.get_kind() == OrderKind::Freeze;
-            let effect = if is_freeze { ", and the whole balance of each account is to be frozen" } else { "" };
+            let effect = if is_freeze {
+                ", and the whole balance of each account is to be frozen; to block only an amount, enter a hold"
+            } else {
+                ""
+            };
             return Err(ErrorCode::InvalidTargets.with_message(format_args!(
                 "ambiguities: {}; the first is {location} {text:?}: {cause}; set accept_ambiguities if the targets are \
                  correct{effect}",
@@ -107,6 +116,18 @@ fn sort_by_location(locations: &[RowLocation], labels: &[TargetLabel]) -> impl I
     let mut rows: Vec<_> = locations.iter().zip(labels).collect();
     block_in_place(|| rows.sort_unstable());
     rows.into_iter().map(|(location, &target)| TargetRow { location: location.to_string(), target })
+}
+
+fn summarize_preview(order: &Order, list: &HoldList) -> Option<RowSummary> {
+    let add_source = |((row, _), listed): ((OrderRow, _), &ListedRow)| OrderRow {
+        row_number: Some(listed.location.row_number),
+        case_number: listed.case_number.clone().or_else(|| Some(order.case.case_number.clone())),
+        ..row
+    };
+    let mut rows = Vec::from_iter(list_order_rows(order).into_iter().zip(&list.rows).map(add_source));
+    let totals = RowTotals::from_rows(&rows);
+    rows.truncate(MAX_PREVIEWED_TARGETS);
+    Some(RowSummary { terms: HoldTerms::from_action(&order.action)?, totals, first_rows: rows })
 }
 
 fn describe_ambiguities(ambiguities: &[RowReport]) -> Vec<String> {
@@ -170,6 +191,12 @@ fn check_request(request: &OrderRequest) -> Result<()> {
         InvalidInput,
         "an order of kind {kind} has no result and takes no recipients"
     );
+    require!(!request.is_urgent || kind == OrderKind::Hold, InvalidInput, "only a hold can be urgent");
+    require!(
+        request.court_account.is_none() || kind == OrderKind::Seize,
+        InvalidInput,
+        "only a seizure has a court's account"
+    );
     Ok(())
 }
 
@@ -207,6 +234,9 @@ impl Intake {
             ambiguities: describe_ambiguities(&ambiguities),
         };
         let proposal = self.build_proposal(request, action, list_report)?;
+        if let Err(error @ OrderError::TotalOverflow) = proposal.order.validate() {
+            return Err(ErrorCode::InvalidInput.with_message(error));
+        }
         if let Some(court_key) = request.court_key {
             self.ledger.check_court_key(&proposal.order.case.court, court_key).await?;
         }
@@ -216,7 +246,10 @@ impl Intake {
             "",
             &format!("{}, case {:?}", request.kind, proposal.order.case.case_number),
         )?;
+        let batch_key = self.holds.verify_rows(&proposal, &request.document);
+        let batch_key = batch_key.map_err(|error| ErrorCode::InvalidInput.with_message(format_args!("{error:#}")))?;
         let preview = OrderPreview {
+            rows: targets.row_list.as_ref().and_then(|list| summarize_preview(&proposal.order, list)),
             target_count: proposal.order.count_targets(),
             targets_hash: hash_value("septet/console/target-list/v1", &targets.labels),
             unregistered_count: targets.unregistered_count,
@@ -231,6 +264,7 @@ impl Intake {
         let intake_hash = compute_intake_hash(&proposal.order);
         let signed_proposal = SignedProposal { proposal, signature };
         let prepared = PreparedOrder {
+            proposed_list: targets.row_list.as_ref().map(ProposedList::new),
             preview,
             locations: targets.locations,
             intake_hash,
@@ -241,6 +275,7 @@ impl Intake {
                 signed_proposal,
                 targets: targets.labels,
                 document: Some(request.document.clone()),
+                batch_key,
             },
         };
         // A lift that is entered again may itself have ended its freeze.
@@ -257,11 +292,13 @@ impl Intake {
             OrderKind::Unfreeze => return Ok((parse_unfreeze(&request.targets)?, TargetList::default())),
             OrderKind::Freeze => MAX_FREEZE_ACCOUNTS,
             OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
-            kind @ (OrderKind::Statement
-            | OrderKind::Balances
-            | OrderKind::Hold
-            | OrderKind::LiftHold
-            | OrderKind::Seize) => {
+            OrderKind::Balances => MAX_BALANCE_ACCOUNTS,
+            OrderKind::Hold | OrderKind::LiftHold | OrderKind::Seize => {
+                self.orders.wait_for_synchronization().await?;
+                let (action, list) = self.holds.read_rows(request).await?;
+                return Ok((action, TargetList::from_rows(list)));
+            }
+            kind @ OrderKind::Statement => {
                 return Err(
                     ErrorCode::InvalidInput.with_message(format_args!("the console takes no order of kind {kind}"))
                 );
@@ -392,7 +429,7 @@ impl Intake {
             self.order_store.store_content(content, true)?;
             self.order_store.start_indexing(order_id);
         }
-        self.storage.records.write(|connection| {
+        let order = self.storage.records.write(|connection| {
             if let Some(earlier_order) = find_earlier_order(connection)? {
                 if let Some(name) = prepared.find_difference(&earlier_order) {
                     let earlier_id = earlier_order.order_id;
@@ -411,7 +448,13 @@ impl Intake {
                 detail += &format!(", accepted ambiguities: {} ({location}: {cause})", ambiguities.len());
             }
             self.audit_log.log_officer_action(connection, officer, "enter_order", order_id, detail)?;
-            load_order(connection, order_id)
-        })
+            prepared.proposed_list.iter().try_for_each(|list| list.insert_list(connection, order_id))?;
+            let order = load_order(connection, order_id)?;
+            check_single_approval(connection, &order).map(|()| order)
+        })?;
+        if order.kind == OrderKind::Seize {
+            self.holds.start_seizure_check(order.order_id);
+        }
+        Ok(order)
     }
 }

@@ -7,12 +7,12 @@ mod targets;
 use std::sync::Arc;
 
 use septet_crypto::{BankId, SigningKey};
+pub use septet_evidence::parse_account;
 use septet_ledger::Genesis;
 
 pub(crate) use self::drafts::{ListConfirmations, PreparedOrder};
-pub use self::targets::parse_account;
 use crate::{
-    service::{Environment, audit::AuditLog, ledger::Ledger, order_store::OrderStore, orders::Orders},
+    service::{Environment, audit::AuditLog, holds::Holds, ledger::Ledger, order_store::OrderStore, orders::Orders},
     storage::Storage,
 };
 
@@ -24,6 +24,7 @@ pub(crate) struct Intake {
     ledger: Arc<Ledger>,
     audit_log: Arc<AuditLog>,
     order_store: Arc<OrderStore>,
+    holds: Arc<Holds>,
     orders: Arc<Orders>,
 }
 
@@ -33,6 +34,7 @@ impl Intake {
         ledger: &Arc<Ledger>,
         audit_log: &Arc<AuditLog>,
         order_store: &Arc<OrderStore>,
+        holds: &Arc<Holds>,
         orders: &Arc<Orders>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -43,6 +45,7 @@ impl Intake {
             ledger: ledger.clone(),
             audit_log: audit_log.clone(),
             order_store: order_store.clone(),
+            holds: holds.clone(),
             orders: orders.clone(),
         })
     }

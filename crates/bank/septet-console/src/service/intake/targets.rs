@@ -1,9 +1,8 @@
 //! Reads target lists, and checks them against this bank's ledger.
 
-use std::fmt::Display;
+use std::{collections::BTreeMap, fmt::Display};
 
-use septet_crypto::{AccountId, Address, DecodeError, parse_pasted_text};
-use septet_evidence::{PrivateLedger, resolve_targets};
+use septet_evidence::{MIN_ACCOUNT_DIGITS, PrivateLedger, holds::HoldList, parse_account, resolve_targets};
 use septet_ledger::{DisclosureTarget, OrderKind, TargetLabel, view::QueryError};
 use septet_messages::validator::ValidatorError;
 use septet_table::{ListFormat, ReportedRow, RowLocation, Table};
@@ -28,9 +27,6 @@ const ACCOUNT_FORMAT: ListFormat<TargetLabel> = ListFormat {
     resembles_item: resembles_target,
     contains_item: contains_account,
 };
-
-/// The length from which a code is taken for an account id of 64 digits. An IBAN has at most 34 characters.
-const MIN_ACCOUNT_DIGITS: usize = 48;
 
 /// Returns whether `word` is like a target of any kind, so that a target of the wrong kind is never taken for a title.
 fn resembles_target(word: &str) -> bool {
@@ -69,33 +65,6 @@ fn contains_reference(text: &str) -> bool {
     })
 }
 
-/// Parses an account id or a wallet's address, in either letter case and as pasted text.
-pub fn parse_account(text: &str) -> Result<AccountId, String> {
-    let parse_text = |text: &str| {
-        if text.get(..6).is_some_and(|prefix| prefix.eq_ignore_ascii_case("septet")) {
-            return text.parse::<Address>().map(|address| address.account_id);
-        }
-        text.parse().map_err(|_| DecodeError::new(describe_invalid_account(text)))
-    };
-    parse_pasted_text(text, "", parse_text).map_err(|error| error.to_string())
-}
-
-/// Returns why `text` is no account id.
-fn describe_invalid_account(text: &str) -> String {
-    let digit_count = text.chars().filter(char::is_ascii_hexdigit).count();
-    let other_character = (1..).zip(text.chars()).find(|(_, character)| !character.is_ascii_hexdigit());
-    match other_character {
-        _ if digit_count < MIN_ACCOUNT_DIGITS => {
-            "expected an account id of 64 hexadecimal digits, or an address that starts with septet1".into()
-        }
-        Some((number, character)) => {
-            format!("character {number} of the account id is {character:?}, expected a digit or a letter from a to f")
-        }
-        None if digit_count != 64 => format!("the account id has {digit_count} digits, expected 64"),
-        None => "no account can have these 64 digits as its id, so one of them is mistyped".into(),
-    }
-}
-
 pub(super) fn convert_reports(mut rows: Vec<ReportedRow>) -> Vec<RowReport> {
     rows.sort_by(|first, second| first.location.cmp(&second.location));
     let convert_row = |ReportedRow { location, text, cause }| RowReport {
@@ -120,9 +89,18 @@ pub(super) struct TargetList {
     pub duplicate_rows: Vec<ReportedRow>,
     pub skipped_rows: Vec<ReportedRow>,
     pub ambiguities: Vec<ReportedRow>,
+    /// The list of a hold, a lift of holds or a seizure.
+    pub row_list: Option<HoldList>,
 }
 
 impl TargetList {
+    pub fn from_rows(list: HoldList) -> Self {
+        let targets = list.rows.iter().rev().map(|row| (TargetLabel::Account(row.account), row.location.clone()));
+        let (labels, locations) = BTreeMap::from_iter(targets).into_iter().unzip();
+        let (invalid_rows, ambiguities) = (list.invalid_rows.clone(), list.ambiguities.clone());
+        Self { labels, locations, invalid_rows, ambiguities, row_list: Some(list), ..Self::default() }
+    }
+
     /// Reads the target file of a freeze, reveal or identify order.
     pub fn read(request: &OrderRequest) -> Result<Self> {
         let format = match request.kind {
@@ -193,6 +171,14 @@ fn to_draft_error(error: anyhow::Error) -> ConsoleError {
 impl Intake {
     /// Reports the targets that this bank's ledger does not have as invalid rows.
     pub(super) async fn check_targets(&self, request: &OrderRequest, targets: &mut TargetList) -> Result<()> {
+        if request.kind == OrderKind::Balances {
+            self.ledger.confirm_current_ledger().await?;
+            let accounts = Vec::from_iter(select_accounts(&targets.labels));
+            let held_accounts = self.holds.select_held_accounts(accounts.iter().copied().collect()).await?;
+            let check_held = |account| held_accounts.get(account).ok_or("the account has no active hold");
+            targets.retain_valid(accounts.iter().map(check_held));
+            return Ok(());
+        }
         if request.kind != OrderKind::Freeze {
             // No other bank knows the targets of a draft.
             let ledger = PrivateLedger(self.ledger.get_validator());
@@ -222,6 +208,8 @@ impl Intake {
 
 #[cfg(test)]
 mod tests {
+    use septet_crypto::{AccountId, Address};
+
     use super::*;
 
     #[test]

@@ -3,6 +3,7 @@
 use borsh::BorshDeserialize;
 use rusqlite::{Connection, OptionalExtension as _, Row, named_params};
 use septet_crypto::{Digest, OrderId, encode, hash_value};
+use septet_escrow::ResultPublicKey;
 use septet_ledger::{Order, OrderAction, TargetLabel};
 use septet_messages::console::{IntakeDetails, Proposal, SignedProposal};
 use tokio::task::block_in_place;
@@ -46,6 +47,8 @@ pub(crate) fn read_order(row: &Row<'_>) -> rusqlite::Result<OrderRecord> {
         ledger_rejection: row.get("ledger_rejection")?,
         sequence: row.get("sequence")?,
         committed_ms: row.get("committed_ms")?,
+        batch_key: row.parse_optional("batch_key")?,
+        refused_row_count: row.get("refused_row_count")?,
     })
 }
 
@@ -66,6 +69,8 @@ pub(crate) struct OrderContent {
     pub targets: Vec<TargetLabel>,
     /// `None` if the console already has the document of another order.
     pub document: Option<Vec<u8>>,
+    /// The verified signer of the document, if that is a batch.
+    pub batch_key: Option<ResultPublicKey>,
 }
 
 /// Returns the hash that identifies an order when its proposer enters it again.
@@ -130,7 +135,7 @@ impl OrderStore {
         let mut statement = connection.prepare_cached(
             "UPDATE orders
              SET legal_basis = ?, served_ms = ?, deadline_ms = ?, document_name = ?, excluded_row_count = ?,
-                 target_error = ?, search_text = ?, intake_hash = ?
+                 target_error = ?, search_text = ?, intake_hash = ?, batch_key = ?
              WHERE order_id = ?",
         )?;
         statement.execute((
@@ -142,6 +147,7 @@ impl OrderStore {
             target_error,
             search_text,
             (order.proposer == self.bank).then(|| compute_intake_hash(order)),
+            content.batch_key.map(|key| key.to_string()),
             content.order_id.to_string(),
         ))?;
         end_redundant_lifts(connection, content.order_id)

@@ -9,8 +9,8 @@ use futures::{StreamExt as _, TryStreamExt as _, stream};
 use rusqlite::Connection;
 use septet_crypto::{BANK_COUNT, OrderId, PublicKey};
 use septet_ledger::{
-    Checkpoint,
-    view::{CommittedOrder, GetOrder, ListBlames, ListOrders, MAX_QUERY_ITEMS},
+    Checkpoint, RowOutcome,
+    view::{CommittedOrder, GetOrder, GetOrderOutcomes, ListBlames, ListOrders, MAX_QUERY_ITEMS},
 };
 use septet_messages::console::{Statement, StatementKind};
 
@@ -23,8 +23,9 @@ use super::{
 use crate::{
     Result,
     error::require,
-    model::OrderStatus,
+    model::{OrderStatus, has_rows},
     service::{
+        holds::insert_inquiry,
         ledger::INTERACTIVE_QUERY_TIMEOUT,
         order_store::{end_redundant_lifts, find_order},
         tasks::FailureTracker,
@@ -57,15 +58,25 @@ pub(super) struct Synchronization {
 }
 
 impl Orders {
+    /// Returns the committed order, and the number of its rows that the ledger has refused.
+    async fn fetch_commit(&self, order_id: OrderId) -> Result<(CommittedOrder, usize)> {
+        let create_error = || to_ledger_error("it lists an order that it does not return");
+        let commit = self.ledger.query_ledger(GetOrder(order_id)).await?.ok_or_else(create_error)?;
+        if !has_rows(commit.order.content.get_kind()) {
+            return Ok((commit, 0));
+        }
+        let outcomes = self.ledger.query_ledger(GetOrderOutcomes(order_id)).await?.ok_or_else(create_error)?.outcomes;
+        Ok((commit, outcomes.iter().filter(|outcome| matches!(outcome, RowOutcome::Refused { .. })).count()))
+    }
+
     /// Records the commits of `order_ids` in one transaction.
     async fn fetch_commits(self: &Arc<Self>, order_ids: &[OrderId]) -> Result<()> {
-        let queries = stream::iter(order_ids.to_vec()).map(|order_id| self.ledger.query_ledger(GetOrder(order_id)));
+        let queries = stream::iter(order_ids.to_vec()).map(|order_id| self.fetch_commit(order_id));
         let commits: Vec<_> = queries.buffered(CONCURRENT_QUERY_COUNT).try_collect().await?;
         let mut jobs = Vec::new();
         self.storage.records.write(|connection| {
-            for (&order_id, commit) in order_ids.iter().zip(commits) {
-                let commit = commit.ok_or_else(|| to_ledger_error("it lists an order that it does not return"))?;
-                jobs.extend(self.insert_commit(connection, order_id, &commit)?);
+            for (&order_id, (commit, refused_row_count)) in order_ids.iter().zip(commits) {
+                jobs.extend(self.insert_commit(connection, order_id, &commit, refused_row_count)?);
             }
             Ok(())
         })?;
@@ -74,11 +85,24 @@ impl Orders {
     }
 
     /// Stores `commit` and returns the jobs that it makes necessary.
-    fn insert_commit(&self, connection: &Connection, order_id: OrderId, commit: &CommittedOrder) -> Result<Vec<Job>> {
+    fn insert_commit(
+        &self,
+        connection: &Connection,
+        order_id: OrderId,
+        commit: &CommittedOrder,
+        refused_row_count: usize,
+    ) -> Result<Vec<Job>> {
         let (order, entry) = (&commit.order, &commit.certificate.entry);
         self.order_store.insert_order(connection, order_id, &order.content, entry.time_ms)?;
-        let sql = "UPDATE orders SET sequence = ?, committed_ms = ?, ledger_rejection = NULL WHERE order_id = ?";
-        connection.prepare_cached(sql)?.execute((entry.sequence.0, entry.time_ms, order_id.to_string()))?;
+        let sql = "UPDATE orders SET sequence = ?, committed_ms = ?, ledger_rejection = NULL, refused_row_count = ?
+                   WHERE order_id = ?";
+        connection.prepare_cached(sql)?.execute((
+            entry.sequence.0,
+            entry.time_ms,
+            refused_row_count,
+            order_id.to_string(),
+        ))?;
+        insert_inquiry(connection, order_id, &order.content, entry)?;
         let sql = "UPDATE orders SET lifted_by = ?1 WHERE order_id = (SELECT lifts FROM orders WHERE order_id = ?1)";
         connection.prepare_cached(sql)?.execute([order_id.to_string()])?;
         end_redundant_lifts(connection, order_id)?;

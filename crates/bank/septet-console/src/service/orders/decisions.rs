@@ -9,13 +9,14 @@ use septet_messages::console::{Statement, StatementKind};
 
 use super::{Orders, jobs::Job, proposal::check_approval_deadline, revocation::create_late_withdrawal_error};
 use crate::{
-    ConsoleError, ErrorCode, Result,
+    ErrorCode, Result,
     error::require,
     model::{
         ApprovalOutcome, Decision, MAX_BULK_APPROVALS, MISSING_ENTRIES_ACTION, OfficerRole, OrderRecord, OrderStatus,
     },
     service::{
         Officer, Permission,
+        holds::{check_single_approval, needs_check},
         ledger::INTERACTIVE_QUERY_TIMEOUT,
         normalize_text,
         order_store::{find_order, load_order},
@@ -117,14 +118,36 @@ impl Orders {
         let mut lifts: HashMap<OrderId, OrderId> =
             HashMap::from_iter(self.storage.records.read(|connection| query_rows(connection, sql, (), read_lift))?);
         lifts.retain(|lift_id, _| approval_key.is_some() && order_ids.contains(lift_id));
-        let (mut lift_outcomes, mut other_outcomes): (Vec<_>, Vec<_>) =
-            outcomes.iter_mut().partition(|outcome| lifts.contains_key(&outcome.order_id));
+        // Seizures and batches do too, so that their checks delay no other order.
+        let unchecked_orders = self.list_unchecked_orders(order_ids)?;
+        let (mut late_outcomes, mut other_outcomes): (Vec<_>, Vec<_>) = outcomes.iter_mut().partition(|outcome| {
+            lifts.contains_key(&outcome.order_id)
+                || unchecked_orders.iter().any(|order| order.order_id == outcome.order_id)
+        });
         self.store_approvals(officer, approval_key.as_ref(), &mut other_outcomes, &HashMap::new())?;
-        let blocked_lifts = self.find_blocked_lifts(&lifts).await;
+        let mut checks = self.holds.check_orders(&unchecked_orders).await;
+        checks.extend(self.find_blocked_lifts(&lifts).await.into_iter().map(|(lift_id, error)| (lift_id, Err(error))));
         // The bank may have replaced its key during that wait.
-        let approval_key = if lifts.is_empty() { approval_key } else { read_key()? };
-        self.store_approvals(officer, approval_key.as_ref(), &mut lift_outcomes, &blocked_lifts)?;
+        let approval_key = if late_outcomes.is_empty() { approval_key } else { read_key()? };
+        self.store_approvals(officer, approval_key.as_ref(), &mut late_outcomes, &checks)?;
         Ok(outcomes)
+    }
+
+    /// Lists those of `order_ids` that this bank can approve only after a check of their rows.
+    fn list_unchecked_orders(&self, order_ids: &[OrderId]) -> Result<Vec<OrderRecord>> {
+        self.storage.records.read(|connection| {
+            let mut orders = Vec::new();
+            for &order_id in order_ids {
+                let is_unchecked = |order: &OrderRecord| {
+                    needs_check(order)
+                        && order.is_open()
+                        && order.own_decision != Some(Decision::Approved)
+                        && order.target_error.is_none()
+                };
+                orders.extend(find_order(connection, order_id)?.filter(is_unchecked));
+            }
+            Ok(orders)
+        })
     }
 
     /// Approves the order of each of `outcomes`, or stores there why it does not.
@@ -133,13 +156,13 @@ impl Orders {
         officer: &Officer,
         approval_key: Option<&SigningKey>,
         outcomes: &mut [&mut ApprovalOutcome],
-        blocked_lifts: &HashMap<OrderId, ConsoleError>,
+        checks: &HashMap<OrderId, Result<()>>,
     ) -> Result<()> {
         for chunk in outcomes.chunks_mut(APPROVALS_PER_TRANSACTION) {
             let mut approved_ids = Vec::new();
             self.storage.records.write(|connection| {
                 for outcome in chunk {
-                    match self.approve_order(connection, officer, approval_key, outcome.order_id, blocked_lifts) {
+                    match self.approve_order(connection, officer, approval_key, outcome.order_id, checks) {
                         Err(error) if matches!(error.code, ErrorCode::Internal | ErrorCode::Unauthenticated) => {
                             return Err(error);
                         }
@@ -162,7 +185,7 @@ impl Orders {
         officer: &Officer,
         approval_key: Option<&SigningKey>,
         order_id: OrderId,
-        blocked_lifts: &HashMap<OrderId, ConsoleError>,
+        checks: &HashMap<OrderId, Result<()>>,
     ) -> Result<OrderStatus> {
         if approval_key.is_some() {
             self.remove_own_void_approval(connection, order_id)?;
@@ -176,6 +199,13 @@ impl Orders {
         if let Some(target_error) = &order.target_error {
             return Err(ErrorCode::InvalidTargets.with_message(target_error));
         }
+        require!(
+            !needs_check(&order) || checks.contains_key(&order_id),
+            Unavailable,
+            "the order has changed during the request, so its rows are not checked; repeat the request"
+        );
+        checks.get(&order_id).cloned().transpose()?;
+        check_single_approval(connection, &order)?;
         let Some(approval_key) = approval_key else {
             connection
                 .prepare_cached("UPDATE orders SET maker = coalesce(maker, ?) WHERE order_id = ?")?
@@ -188,9 +218,6 @@ impl Orders {
             MakerReviewRequired,
             "a maker at this bank must review the order before a checker approves it"
         );
-        if let Some(error) = blocked_lifts.get(&order_id) {
-            return Err(error.clone());
-        }
         connection
             .prepare_cached("UPDATE orders SET checker = ? WHERE order_id = ?")?
             .execute((username, order_id.to_string()))?;

@@ -18,13 +18,14 @@ use septet_messages::console::{ConsoleRequest, ConsoleResponse, SignedProposal};
 use super::{
     Orders,
     jobs::Job,
-    proposal::{build_action, hash_document, normalize_proposal},
+    proposal::{build_action, hash_document, list_row_targets, normalize_proposal},
 };
 use crate::{
     ErrorCode, Result,
     error::require,
-    model::{MAX_DOCUMENT_BYTES, OrderRecord, OrderStatus},
+    model::{MAX_DOCUMENT_BYTES, OrderRecord, OrderStatus, has_rows},
     service::{
+        is_control_character,
         order_store::{OrderContent, find_order},
         to_ledger_error,
     },
@@ -149,6 +150,9 @@ impl Orders {
             let approved_order = order.filter(|order| order.status == OrderStatus::Approved);
             approved_order.map(|_| self.compute_backup_delay(connection, order_id)).transpose()
         })?;
+        if content.signed_proposal.proposal.order.get_kind() == OrderKind::Seize && target_error.is_none() {
+            self.holds.start_seizure_check(order_id);
+        }
         if let Some(delay) = backup_delay {
             self.schedule_submission(order_id, delay);
         }
@@ -163,8 +167,16 @@ impl Orders {
         holder_count: &AtomicUsize,
         progress: TransferProgress,
     ) -> Result<(OrderContent, Option<String>)> {
-        let content = self.fetch_content(order_id, bank, holder_count, progress).await?;
-        let target_error = self.verify_targets(&content.signed_proposal.proposal.order, &content.targets).await?;
+        let mut content = self.fetch_content(order_id, bank, holder_count, progress).await?;
+        let proposal = &content.signed_proposal.proposal;
+        let mut target_error = self.verify_targets(&proposal.order, &content.targets).await?;
+        if has_rows(proposal.order.get_kind()) {
+            let load_document = || self.order_store.load_document(proposal.order.document_hash);
+            match self.holds.verify_rows(proposal, &content.document.clone().map_or_else(load_document, Ok)?) {
+                Ok(batch_key) => content.batch_key = batch_key,
+                Err(error) => target_error = Some(format!("{error:#}").replace(is_control_character, " ")),
+            }
+        }
         Ok((content, target_error))
     }
 
@@ -222,7 +234,7 @@ impl Orders {
         let sql = "SELECT 1 FROM orders WHERE document_hash = ? AND document_name NOTNULL AND NOT is_draft";
         let document_hash = signed_proposal.proposal.order.document_hash.to_string();
         if self.storage.records.read(|connection| Ok(connection.prepare_cached(sql)?.exists([document_hash])?))? {
-            return Ok(OrderContent { order_id, signed_proposal, targets, document: None });
+            return Ok(OrderContent { order_id, signed_proposal, targets, document: None, batch_key: None });
         }
         let document = match download(ConsoleRequest::GetDocument(order_id)).await? {
             ConsoleResponse::Document(document) => document,
@@ -234,7 +246,7 @@ impl Orders {
             InvalidInput,
             "the document does not match document_hash"
         );
-        Ok(OrderContent { order_id, signed_proposal, targets, document: Some(document) })
+        Ok(OrderContent { order_id, signed_proposal, targets, document: Some(document), batch_key: None })
     }
 
     /// Returns whether the order is committed, or approved by `proposer` or by an honest bank, which has verified the
@@ -287,7 +299,7 @@ impl Orders {
     async fn find_target_error(&self, order: &Order, labels: &[TargetLabel]) -> Result<Option<String>> {
         let kind = order.get_kind();
         let is_match = match &order.action {
-            OrderAction::Freeze { accounts } => {
+            OrderAction::Freeze { accounts } | OrderAction::Balances { accounts } => {
                 accounts.iter().copied().map(TargetLabel::Account).eq(labels.iter().copied())
             }
             OrderAction::Unfreeze { freeze_order_id } => {
@@ -297,11 +309,10 @@ impl Orders {
                 }
                 labels.is_empty()
             }
-            OrderAction::Statement(_)
-            | OrderAction::Balances { .. }
-            | OrderAction::Hold { .. }
-            | OrderAction::LiftHold { .. }
-            | OrderAction::Seize { .. } => false,
+            OrderAction::Statement(_) => false,
+            OrderAction::Hold { .. } | OrderAction::LiftHold { .. } | OrderAction::Seize { .. } => {
+                list_row_targets(order) == labels
+            }
             OrderAction::Reveal(_) | OrderAction::Identify(_) if labels.len() != order.count_targets() => false,
             OrderAction::Reveal(disclosure) | OrderAction::Identify(disclosure) => {
                 let outcomes = resolve_targets(self.ledger.get_validator(), labels).await.map_err(to_ledger_error)?;

@@ -34,6 +34,7 @@ use crate::{
         Environment,
         audit::AuditLog,
         banks::Banks,
+        holds::Holds,
         ledger::Ledger,
         order_store::OrderStore,
         peers::Peers,
@@ -55,6 +56,7 @@ pub(crate) struct Orders {
     peers: Arc<Peers>,
     audit_log: Arc<AuditLog>,
     order_store: Arc<OrderStore>,
+    holds: Arc<Holds>,
     results: Arc<Results>,
     synchronization: watch::Sender<Option<Synchronization>>,
     /// The approved orders that the ledger refuses for a temporary cause.
@@ -75,6 +77,7 @@ impl Orders {
         peers: &Arc<Peers>,
         audit_log: &Arc<AuditLog>,
         order_store: &Arc<OrderStore>,
+        holds: &Arc<Holds>,
         results: &Arc<Results>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -89,6 +92,7 @@ impl Orders {
             peers: peers.clone(),
             audit_log: audit_log.clone(),
             order_store: order_store.clone(),
+            holds: holds.clone(),
             results: results.clone(),
             synchronization: Default::default(),
             deferrals: Default::default(),

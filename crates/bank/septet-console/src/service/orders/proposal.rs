@@ -1,8 +1,11 @@
 //! The rules for a proposal, which hold for the orders of this bank and of the others.
 
+use std::collections::BTreeSet;
+
 use septet_crypto::{AccountId, Digest};
+use septet_evidence::holds::list_order_rows;
 use septet_ledger::{
-    Disclosure, DisclosureTarget, MAX_CASE_TEXT_BYTES, OrderAction, OrderKind, Recipients, TargetLabel,
+    Disclosure, DisclosureTarget, MAX_CASE_TEXT_BYTES, Order, OrderAction, OrderKind, Recipients, TargetLabel,
 };
 use septet_messages::console::Proposal;
 use sha2::{Digest as _, Sha256};
@@ -68,7 +71,7 @@ pub(crate) fn select_accounts(labels: &[TargetLabel]) -> impl Iterator<Item = Ac
     })
 }
 
-/// Returns the action of a freeze, reveal or identify order. Only the last two use `resolved_targets`.
+/// Returns the action of a freeze, balance, reveal or identify order. Only the last two use `resolved_targets`.
 pub(crate) fn build_action(
     kind: OrderKind,
     labels: &[TargetLabel],
@@ -78,6 +81,13 @@ pub(crate) fn build_action(
     tokio::task::block_in_place(|| match kind {
         OrderKind::Reveal => OrderAction::Reveal(Disclosure::new(resolved_targets, recipients)),
         OrderKind::Identify => OrderAction::Identify(Disclosure::new(resolved_targets, recipients)),
+        OrderKind::Balances => OrderAction::Balances { accounts: select_accounts(labels).collect() },
         _ => OrderAction::Freeze { accounts: select_accounts(labels).collect() },
     })
+}
+
+/// Returns the distinct accounts of the rows of `order`, sorted.
+pub(super) fn list_row_targets(order: &Order) -> Vec<TargetLabel> {
+    let accounts = BTreeSet::from_iter(list_order_rows(order).into_iter().filter_map(|(row, _)| row.account));
+    accounts.into_iter().map(TargetLabel::Account).collect()
 }

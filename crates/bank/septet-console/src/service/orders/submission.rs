@@ -92,7 +92,13 @@ impl Orders {
             Some(Err(rejection @ (Rejection::InsufficientApprovals | Rejection::KeyNotReady))) => {
                 Err(ErrorCode::Unavailable.with_message(rejection))
             }
-            Some(Err(rejection @ Rejection::FreezeListFull)) => return Ok(Some(rejection)),
+            Some(Err(
+                rejection @ (Rejection::FreezeListFull
+                | Rejection::HoldQueueFull
+                | Rejection::QueuedHold
+                | Rejection::UnknownAccount
+                | Rejection::InactiveRule),
+            )) => return Ok(Some(rejection)),
             Some(Err(rejection @ Rejection::UnknownCourtKey)) => {
                 let court_keys = self.ledger.query_ledger(GetCourtKeys).await?;
                 if !court_key.is_some_and(|key| court_keys.is_barred(&court, &key)) {

@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use crate::{
     service::{
-        Environment, audit::AuditLog, banks::Banks, ledger::Ledger, order_store::OrderStore, orders::Orders,
-        results::Results,
+        Environment, audit::AuditLog, banks::Banks, holds::Holds, ledger::Ledger, order_store::OrderStore,
+        orders::Orders, results::Results,
     },
     storage::Storage,
 };
@@ -21,6 +21,7 @@ pub(crate) struct OrderQueue {
     ledger: Arc<Ledger>,
     audit_log: Arc<AuditLog>,
     order_store: Arc<OrderStore>,
+    holds: Arc<Holds>,
     results: Arc<Results>,
     orders: Arc<Orders>,
 }
@@ -32,6 +33,7 @@ impl OrderQueue {
         ledger: &Arc<Ledger>,
         audit_log: &Arc<AuditLog>,
         order_store: &Arc<OrderStore>,
+        holds: &Arc<Holds>,
         results: &Arc<Results>,
         orders: &Arc<Orders>,
     ) -> Arc<Self> {
@@ -41,6 +43,7 @@ impl OrderQueue {
             ledger: ledger.clone(),
             audit_log: audit_log.clone(),
             order_store: order_store.clone(),
+            holds: holds.clone(),
             results: results.clone(),
             orders: orders.clone(),
         })

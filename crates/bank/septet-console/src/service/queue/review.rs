@@ -1,12 +1,14 @@
 //! What this bank's ledger and other orders add to an order that an officer reviews.
 
+use std::time::Duration;
+
 use septet_crypto::OrderId;
 use septet_ledger::{OrderKind, TargetLabel, view::AccountStatus};
 
 use super::OrderQueue;
 use crate::{
     ErrorCode, Result,
-    model::{OrderRecord, OrderReview, OrderStatus},
+    model::{OrderRecord, OrderReview, OrderStatus, has_rows},
     service::{
         Officer, Permission,
         ledger::INTERACTIVE_QUERY_TIMEOUT,
@@ -18,6 +20,7 @@ use crate::{
 };
 
 const MAX_LISTED_LIFTS: usize = 20;
+const SEIZURE_CHECK_WAIT: Duration = Duration::from_secs(2);
 
 async fn limit_query_time<T>(query: impl Future<Output = Result<T>>) -> Result<T> {
     let result = tokio::time::timeout(INTERACTIVE_QUERY_TIMEOUT, query).await;
@@ -42,6 +45,9 @@ impl OrderQueue {
             needs_revocation: order.status == OrderStatus::Withdrawn && order.approval_deadline_ms >= get_time_ms(),
             revocation_sequence: None,
             ledger_error: None,
+            rows: None,
+            is_seizure_confirmed: false,
+            seizure_error: None,
         };
         let result = limit_query_time(self.compare_with_ledger(&order, &labels, &mut review)).await;
         review.ledger_error = result.err().map(|error| error.message);
@@ -57,8 +63,17 @@ impl OrderQueue {
         if order.status == OrderStatus::Withdrawn {
             review.revocation_sequence = self.orders.find_revocation(order.proposer, order.order_id).await?;
         }
+        if has_rows(order.kind) && order.document_name.is_some() {
+            review.rows = Some(self.holds.summarize_rows(order).await?);
+        }
+        if let Some(court_key) = order.get_court_key().or(order.batch_key).filter(|_| order.is_open()) {
+            match self.ledger.check_court_key(&order.court, court_key).await {
+                Err(error) if error.code == ErrorCode::InvalidInput => review.court_key_error = Some(error.message),
+                result => review.is_court_key_registered = result.map(|()| true)?,
+            }
+        }
         match order.kind {
-            OrderKind::Freeze | OrderKind::Unfreeze => {
+            OrderKind::Freeze | OrderKind::Unfreeze | OrderKind::Hold => {
                 let mut statuses = self.query_target_accounts(labels).await?;
                 if statuses.iter().any(|status| !status.is_registered) {
                     self.ledger.confirm_current_ledger().await?;
@@ -70,19 +85,12 @@ impl OrderQueue {
                 review.unregistered_count = statuses.iter().filter(|status| !status.is_registered).count();
                 review.still_frozen_count = statuses.iter().filter(has_other_freeze).count();
             }
-            OrderKind::Reveal
-            | OrderKind::Identify
-            | OrderKind::Statement
-            | OrderKind::Balances
-            | OrderKind::Hold
-            | OrderKind::LiftHold
-            | OrderKind::Seize => {
-                let Some(court_key) = order.get_court_key().filter(|_| order.is_open()) else { return Ok(()) };
-                match self.ledger.check_court_key(&order.court, court_key).await {
-                    Err(error) if error.code == ErrorCode::InvalidInput => review.court_key_error = Some(error.message),
-                    result => review.is_court_key_registered = result.map(|()| true)?,
-                }
+            OrderKind::Seize if order.is_open() && order.target_error.is_none() => {
+                let result = self.holds.check_seizure(order.order_id, SEIZURE_CHECK_WAIT).await;
+                (review.is_seizure_confirmed, review.seizure_error) =
+                    (result.is_ok(), result.err().map(|error| error.message));
             }
+            _ => {}
         }
         Ok(())
     }

@@ -17,6 +17,7 @@ use crate::{
     Result,
     model::UNKNOWN_TEXT,
     service::{
+        holds::discard_balances,
         to_ledger_error,
         transfers::{get_noted_withdrawal, is_return_note},
     },
@@ -61,6 +62,7 @@ impl Reconciler {
             self.discard_payouts(connection, &lost_withdrawals, first_sequence)?;
             operations.iter().try_for_each(|(&id, &sequence)| self.correct_operation(connection, id, sequence))?;
             orders.keys().try_for_each(|&order_id| self.reopen_order(connection, OrderId(order_id)))?;
+            discard_balances(connection, first_sequence)?;
             // The console reads these again from the ledger.
             connection.execute("DELETE FROM blames WHERE sequence >= ?", [first_sequence])?;
             let sql = "UPDATE console_state SET next_sequence = min(next_sequence, ?), restart_time_ms = ?";
@@ -210,7 +212,8 @@ impl Reconciler {
     fn reopen_order(&self, connection: &Connection, order_id: OrderId) -> Result<()> {
         let order_id = order_id.to_string();
         for sql in [
-            "UPDATE orders SET sequence = NULL, committed_ms = NULL, final_progress = NULL WHERE order_id = ?",
+            "UPDATE orders SET sequence = NULL, committed_ms = NULL, final_progress = NULL, refused_row_count = 0
+             WHERE order_id = ?",
             "UPDATE orders SET lifted_by = NULL WHERE order_id = (SELECT lifts FROM orders WHERE order_id = ?)",
         ] {
             connection.execute(sql, [&order_id])?;

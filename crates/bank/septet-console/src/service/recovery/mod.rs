@@ -40,7 +40,6 @@ pub(crate) struct Reconciler {
 }
 
 impl Reconciler {
-    #[expect(clippy::too_many_arguments, reason = "it repairs the records of every domain")]
     pub fn new(
         environment: &Environment,
         banks: &Arc<Banks>,

@@ -12,7 +12,7 @@ use super::{Results, SHARES_EXTENSION, check_collected};
 use crate::{
     ErrorCode, Result,
     error::require,
-    model::{OrderFile, OrderRecord, ResultRow},
+    model::{OrderFile, OrderRecord, ResultRow, has_rows},
     service::{ExportedFile, Officer, Permission, exported_file::WriteContent, order_store::load_order},
 };
 
@@ -39,10 +39,11 @@ impl Results {
         file: OrderFile,
     ) -> Result<ExportedFile> {
         officer.check_permission(Permission::ViewOrders)?;
-        let order = match file {
-            OrderFile::Csv | OrderFile::Xlsx | OrderFile::Evidence => self.check_result_access(officer, order_id)?,
-            _ => self.storage.records.read(|connection| load_order(connection, order_id))?,
-        };
+        let order = self.storage.records.read(|connection| load_order(connection, order_id))?;
+        let has_rows = has_rows(order.kind);
+        if !has_rows && matches!(file, OrderFile::Csv | OrderFile::Xlsx | OrderFile::Evidence) {
+            self.check_result_access(officer, order_id)?;
+        }
         let package_suffix;
         let (suffix, media_type, write_content) = match file {
             // Another bank chose these bytes, so the browser must not render them in the console's origin.
@@ -50,6 +51,19 @@ impl Results {
             OrderFile::Targets => ("targets.csv", CSV_TYPE, wrap_bytes(self.export_targets(&order)?)),
             OrderFile::Certificate => {
                 ("certificate.bin", BINARY_TYPE, wrap_bytes(self.export_certificate(order_id).await?))
+            }
+            OrderFile::SignedList => {
+                let (list, name) = self.holds.export_batch_list(&order)?;
+                (name, BINARY_TYPE, wrap_bytes(list))
+            }
+            OrderFile::Csv if has_rows => {
+                ("rows.csv", CSV_TYPE, wrap_bytes(self.holds.export_rows(officer, &order, false).await?))
+            }
+            OrderFile::Xlsx if has_rows => {
+                ("rows.xlsx", XLSX_TYPE, wrap_bytes(self.holds.export_rows(officer, &order, true).await?))
+            }
+            OrderFile::Evidence if has_rows => {
+                ("evidence.bin", BINARY_TYPE, wrap_bytes(self.holds.export_evidence(&order).await?))
             }
             OrderFile::Csv => ("result.csv", CSV_TYPE, wrap_bytes(self.export_rows(&order, file)?)),
             OrderFile::Xlsx => ("result.xlsx", XLSX_TYPE, wrap_bytes(self.export_rows(&order, file)?)),

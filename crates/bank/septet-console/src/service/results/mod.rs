@@ -30,6 +30,7 @@ use crate::{
         Environment, Officer, Permission,
         audit::AuditLog,
         banks::Banks,
+        holds::Holds,
         ledger::Ledger,
         operations::Operations,
         order_store::{OrderStore, load_order},
@@ -55,6 +56,7 @@ pub(crate) struct Results {
     operations: Arc<Operations>,
     audit_log: Arc<AuditLog>,
     order_store: Arc<OrderStore>,
+    holds: Arc<Holds>,
     cache: Mutex<VecDeque<(OrderId, Arc<ResultSet>)>>,
     running_collections: Mutex<HashMap<OrderId, CollectionProgress>>,
     selections: SelectionStore,
@@ -69,6 +71,7 @@ impl Results {
         operations: &Arc<Operations>,
         audit_log: &Arc<AuditLog>,
         order_store: &Arc<OrderStore>,
+        holds: &Arc<Holds>,
     ) -> Arc<Self> {
         Arc::new(Self {
             bank: environment.bank,
@@ -81,6 +84,7 @@ impl Results {
             operations: operations.clone(),
             audit_log: audit_log.clone(),
             order_store: order_store.clone(),
+            holds: holds.clone(),
             cache: Default::default(),
             running_collections: Default::default(),
             selections: Default::default(),

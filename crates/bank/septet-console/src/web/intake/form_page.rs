@@ -2,25 +2,30 @@
 
 use axum::response::Response;
 use maud::{Markup, html};
+use septet_evidence::holds::MAX_LIST_BYTES;
 use septet_ledger::{MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, OrderKind};
 use septet_table::MAX_FILE_BYTES;
 
 use super::{
-    store::{Intake, IntakeStore, UploadedFile},
+    store::{BATCH_KIND, Intake, IntakeStore, UploadedFile},
     ticket::Ticket,
 };
 use crate::{
     Result,
-    model::{MAX_DOCUMENT_BYTES, has_result},
+    model::{MAX_DOCUMENT_BYTES, has_result, has_rows},
     time::get_time_zone_name,
     web::{
         components::{format_count, render_error},
         form::{Fields, respond_with_form},
+        holds::inputs::render_row_inputs,
         layout::render_page,
         orders::summary::{get_target_noun, render_case_link, render_pending_lifts},
         session::Session,
     },
 };
+
+const BATCH_TITLE: &str = "Enter a signed batch";
+const BATCH_EFFECT: &str = "Holds, lifts or seizures that a court's system has signed as one file.";
 
 /// Returns the title and the effect of `kind`.
 fn describe_kind(kind: OrderKind) -> (&'static str, &'static str) {
@@ -32,7 +37,9 @@ fn describe_kind(kind: OrderKind) -> (&'static str, &'static str) {
         OrderKind::Statement => {
             ("Disclose account statements", "Finds and decrypts the payments of the listed accounts in a period.")
         }
-        OrderKind::Balances => ("Disclose balances", "Decrypts the balance of each listed account, and no payment."),
+        OrderKind::Balances => {
+            ("Disclose balances", "Decrypts the balances of held accounts, to find what their holds have caught.")
+        }
         OrderKind::Hold => ("Hold amounts", "Stops each listed account from spending an amount."),
         OrderKind::LiftHold => ("Lift holds", "Releases held amounts, wholly or in part."),
         OrderKind::Seize => ("Seize amounts", "Moves held amounts to the court's account."),
@@ -43,12 +50,14 @@ pub fn render_kind_selection(session: &Session) -> Markup {
     let content = html! {
         p.lead { "What does the court order?" }
         .columns {
-            @for kind in [OrderKind::Reveal, OrderKind::Identify, OrderKind::Freeze, OrderKind::Unfreeze] {
+            @for kind in [OrderKind::Reveal, OrderKind::Identify, OrderKind::Freeze, OrderKind::Unfreeze,
+                OrderKind::Hold, OrderKind::LiftHold, OrderKind::Seize, OrderKind::Balances] {
                 @let (title, effect) = describe_kind(kind);
                 a.card.tile href={ @if kind == OrderKind::Unfreeze { "/freezes" } @else { "?kind=" (kind) } } {
                     strong { (title) } small { (effect) }
                 }
             }
+            a.card.tile href={ "?kind=" (BATCH_KIND) } { strong { (BATCH_TITLE) } small { (BATCH_EFFECT) } }
         }
     };
     render_page(session, "Enter an order", html! {}, content)
@@ -84,27 +93,40 @@ fn render_case_inputs(intake: &Intake) -> Markup {
     }
 }
 
+fn render_list_input(intake: &Intake, label: &str, max_bytes: usize) -> Markup {
+    html! {
+        (render_file_input("targets_file", label, max_bytes, intake.targets_file.as_ref(), false))
+        @if let Some(file) = &intake.targets_file { p { label.inline {
+            input type="checkbox" name="remove_targets_file"; "Remove " (file.name)
+        } } }
+    }
+}
+
+fn render_batch_inputs(intake: &Intake) -> Markup {
+    let time_hint = format!("Time zone: {}.", get_time_zone_name());
+    html! {
+        section.card {
+            .columns {
+                (render_file_input("document", "Signed batch", MAX_DOCUMENT_BYTES, intake.document.as_ref(), true))
+                (intake.fields.create_input("served", "Time of service").with_type("datetime-local").with_hint(&time_hint))
+            }
+            p.hint { "The file states the court, the legal basis, the deadline and the rows." }
+        }
+    }
+}
+
 fn render_target_inputs(intake: &Intake, kind: OrderKind) -> Markup {
     let fields = &intake.fields;
     let (limit, syntax) = match kind {
         OrderKind::Reveal => (MAX_DISCLOSURE_TARGETS, "References such as P1042-7F3A9C2B"),
         OrderKind::Identify => (MAX_DISCLOSURE_TARGETS, "Account ids or addresses"),
         OrderKind::Statement => (septet_ledger::MAX_STATEMENT_ACCOUNTS, "Account ids or addresses"),
-        OrderKind::Freeze
-        | OrderKind::Unfreeze
-        | OrderKind::Balances
-        | OrderKind::Hold
-        | OrderKind::LiftHold
-        | OrderKind::Seize => (MAX_FREEZE_ACCOUNTS, "Account ids or addresses"),
+        _ => (MAX_FREEZE_ACCOUNTS, "Account ids or addresses"),
     };
-    let file_label = "Upload a text, CSV or XLSX file";
     html! {
         .columns {
             div {
-                (render_file_input("targets_file", file_label, MAX_FILE_BYTES, intake.targets_file.as_ref(), false))
-                @if let Some(file) = &intake.targets_file { p { label.inline {
-                    input type="checkbox" name="remove_targets_file"; "Remove " (file.name)
-                } } }
+                (render_list_input(intake, "Upload a text, CSV or XLSX file", MAX_FILE_BYTES))
                 (fields.create_input("column", "Column (optional)").with_required(false)
                     .with_hint("A heading or letter, if several columns contain targets."))
             }
@@ -145,9 +167,34 @@ pub fn render_lifted_freeze(session: &Session, fields: &Fields) -> Result<Markup
     Ok(html! { (format_count(freeze.target_count, "account")) " frozen in case " (render_case_link(&freeze)) })
 }
 
-pub fn render_form(session: &Session, store: &IntakeStore, intake: &Intake) -> Result<Response> {
+fn render_order_inputs(session: &Session, intake: &Intake) -> Result<Markup> {
     let (kind, fields) = (intake.get_kind()?, &intake.fields);
-    let (title, effect) = describe_kind(kind);
+    Ok(html! {
+        section.card { h2 { "Case" } (render_case_inputs(intake)) }
+        @if kind == OrderKind::Unfreeze {
+            input type="hidden" name="targets" value=(fields.get_text("targets"));
+            @let freeze = session.console.queue.get_order(&session.officer, fields.parse_field("targets")?)?.order;
+            section.card {
+                h2 { "Freeze to lift" }
+                p { (render_lifted_freeze(session, fields)?) }
+                (render_pending_lifts(session, &freeze)?)
+            }
+        } @else if has_rows(kind) {
+            @let file_input = render_list_input(intake, "Or upload a CSV, XLSX or JSON list", MAX_LIST_BYTES);
+            section.card { h2 { "Amount" } (render_row_inputs(fields, kind, &session.console.genesis.currency, file_input)) }
+        } @else {
+            section.card { h2 { "Targets" } (render_target_inputs(intake, kind)) }
+        }
+        @if has_result(kind) { section.card { h2 { "Recipients" } (render_recipient_inputs(session, fields)) } }
+    })
+}
+
+pub fn render_form(session: &Session, store: &IntakeStore, intake: &Intake) -> Result<Response> {
+    let ((title, effect), inputs) = if intake.is_batch() {
+        ((BATCH_TITLE, BATCH_EFFECT), render_batch_inputs(intake))
+    } else {
+        (describe_kind(intake.get_kind()?), render_order_inputs(session, intake)?)
+    };
     let error = intake.error.as_ref();
     let ticket = Ticket { username: session.officer.username.clone(), form_id: intake.form_id.clone() };
     let content = html! {
@@ -156,20 +203,8 @@ pub fn render_form(session: &Session, store: &IntakeStore, intake: &Intake) -> R
         form method="post" action={ "/orders/new?" (store.ticket_key.encode_ticket(&ticket)) } enctype="multipart/form-data" {
             (session.render_csrf_field())
             input type="hidden" name="intake_id" value=(intake.intake_id);
-            input type="hidden" name="kind" value=(kind);
-            section.card { h2 { "Case" } (render_case_inputs(intake)) }
-            @if kind == OrderKind::Unfreeze {
-                input type="hidden" name="targets" value=(fields.get_text("targets"));
-                @let freeze = session.console.queue.get_order(&session.officer, fields.parse_field("targets")?)?.order;
-                section.card {
-                    h2 { "Freeze to lift" }
-                    p { (render_lifted_freeze(session, fields)?) }
-                    (render_pending_lifts(session, &freeze)?)
-                }
-            } @else {
-                section.card { h2 { "Targets" } (render_target_inputs(intake, kind)) }
-            }
-            @if has_result(kind) { section.card { h2 { "Recipients" } (render_recipient_inputs(session, fields)) } }
+            input type="hidden" name="kind" value=(intake.fields.get_text("kind"));
+            (inputs)
             .actions { button.primary { "Preview" } span.hint { "Nothing is sent to other banks yet." } }
         }
     };

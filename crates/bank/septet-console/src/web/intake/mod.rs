@@ -15,7 +15,7 @@ use axum::{
     routing::{get, post},
 };
 use septet_crypto::{AccountId, OrderId};
-use septet_ledger::OrderKind;
+use septet_ledger::{HoldId, OrderKind};
 
 use self::{
     form_page::{render_form, render_kind_selection},
@@ -92,6 +92,7 @@ async fn start_intake(Extension(store): Store, session: Session) -> Result<Respo
     }
     intake.fields.set_text("kind", parameters.get_text("kind"));
     match intake.get_kind() {
+        Err(_) if intake.is_batch() => {}
         Err(_) => return Ok(render_kind_selection(&session).into_response()),
         Ok(OrderKind::Unfreeze) => {
             copy_case(&session, &mut intake, parameters.parse_field("source")?)?;
@@ -104,6 +105,12 @@ async fn start_intake(Extension(store): Store, session: Session) -> Result<Respo
             intake
                 .fields
                 .set_text("targets", format_accounts(accounts.iter().map(|account| account.account_id).collect()));
+        }
+        Ok(kind @ (OrderKind::Balances | OrderKind::LiftHold | OrderKind::Seize)) if parameters.is_checked("hold") => {
+            copy_case(&session, &mut intake, parameters.parse_field::<HoldId>("hold")?.order_id)?;
+            let account_field = if kind == OrderKind::Balances { "targets" } else { "account" };
+            intake.fields.set_text(account_field, parameters.get_text("account"));
+            intake.fields.set_text("hold", parameters.get_text("hold"));
         }
         Ok(OrderKind::Freeze | OrderKind::Balances | OrderKind::Hold | OrderKind::LiftHold | OrderKind::Seize) => {}
         Ok(OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement) => {

@@ -18,6 +18,7 @@ use crate::{
     time::format_time,
     web::{
         components::{capitalize, format_count, group_digits, render_statistic, render_table},
+        holds::summary::render_summary,
         layout::render_page,
         orders::{
             review::render_overlaps,
@@ -78,7 +79,10 @@ fn render_proposal(session: &Session, intake: &Intake, proposal: &Proposal) -> R
             dt { "Legal basis" } dd { (details.legal_basis) }
             dt { "Served" } dd { (format_time(details.served_ms)) }
             dt { "Deadline" } dd { (format_time(details.deadline_ms)) }
-            dt { "Document" } dd { (details.document_name) }
+            dt { "Document" } dd {
+                (details.document_name)
+                @if intake.is_batch() { small { "Signed with a key that five banks have registered for this court." } }
+            }
             @if let Some(file) = &intake.targets_file { dt { "Targets from" } dd { (file.name) } }
             @if order.get_kind() == OrderKind::Unfreeze {
                 dt { "Freeze to lift" } dd { (render_lifted_freeze(session, &intake.fields)?) }
@@ -142,7 +146,7 @@ pub async fn show_preview(
 ) -> Result<Response> {
     let intake = store.get_intake(&session.officer, &intake_id)?;
     let Some(prepared) = &intake.prepared else { return Ok(super::redirect_to_form(&intake).into_response()) };
-    let (preview, kind) = (&prepared.preview, intake.get_kind()?);
+    let (preview, kind) = (&prepared.preview, prepared.get_proposal().order.get_kind());
     let overlaps = session.console.intake.find_preview_overlaps(prepared)?;
     let drafts = session.console.intake.list_similar_drafts(prepared)?;
     let content = html! {
@@ -156,7 +160,10 @@ pub async fn show_preview(
         }
         @if preview.target_count > 0 && !preview.ambiguities.is_empty() { p.notice.warning role="alert" {
             "The list can be read in more than one way. Compare its ambiguous rows with the court's document."
-            @if kind == OrderKind::Freeze { " A freeze holds an account's whole balance, whatever amount the list names." }
+            @if kind == OrderKind::Freeze {
+                " A freeze holds an account's whole balance, whatever amount the list names."
+                " To block only an amount, " a href="/orders/new?kind=hold" { "enter a hold" } " instead."
+            }
         } }
         @if preview.unregistered_count > 0 { p.notice.warning {
             "The freeze includes " (format_count(preview.unregistered_count, "account")) " that no bank has registered."
@@ -173,7 +180,13 @@ pub async fn show_preview(
             @if !rows.is_empty() { (render_reported_rows(&intake, label, rows)) }
         }
         @if overlaps.total_count > 0 { h2 { "Overlap with earlier orders" } (render_overlaps(&session, &overlaps)) }
-        @if !preview.first_targets.is_empty() { (render_valid_rows(&intake, preview)) }
+        @if let Some(summary) = preview.rows.as_ref().filter(|_| preview.target_count > 0) {
+            h2 { "Valid rows" }
+            (render_summary(&session, summary))
+            (render_download_link(&intake, summary.first_rows.len(), preview.target_count))
+        } @else if !preview.first_targets.is_empty() {
+            (render_valid_rows(&intake, preview))
+        }
         (render_confirmation(&session, &intake, preview, &drafts, overlaps.total_count))
     };
     Ok(render_page(&session, &format!("Preview: {}", describe_scope(kind, preview.target_count)), html! {}, content)

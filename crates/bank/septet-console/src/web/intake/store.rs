@@ -16,6 +16,8 @@ use crate::{
     web::form::{Fields, to_field_error},
 };
 
+/// The value of the field `kind` in the form for a signed batch, whose file states the kind of its order.
+pub const BATCH_KIND: &str = "batch";
 const LIFETIME_MS: u64 = 2 * 3_600_000;
 const MAX_INTAKE_COUNT: usize = 256;
 /// The oldest intakes are dropped when all input together exceeds this size.
@@ -50,6 +52,10 @@ impl Intake {
     fn report_restart(&mut self) {
         let message = "the console has restarted; check the order and choose Preview again";
         self.error = Some(ErrorCode::Conflict.with_message(message));
+    }
+
+    pub fn is_batch(&self) -> bool {
+        self.fields.has_value("kind", BATCH_KIND)
     }
 
     pub fn get_kind(&self) -> Result<OrderKind> {

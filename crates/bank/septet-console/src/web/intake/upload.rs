@@ -5,8 +5,15 @@ use septet_escrow::ResultPublicKey;
 
 use super::store::{Intake, IntakeStore, UploadedFile};
 use crate::{
-    ErrorCode, Result, error::require, http::check_upload_size, model::OrderRequest, time::parse_time,
-    web::form::to_field_error,
+    ErrorCode, Result,
+    error::require,
+    http::check_upload_size,
+    model::{BatchRequest, OrderRequest, has_rows},
+    time::parse_time,
+    web::{
+        form::to_field_error,
+        holds::inputs::{read_court_account, read_list},
+    },
 };
 
 const MAX_FIELD_COUNT: usize = 64;
@@ -48,10 +55,11 @@ fn parse_court_key(text: &str) -> Result<Option<ResultPublicKey>> {
     })
 }
 
-pub fn build_request(intake: &Intake) -> Result<OrderRequest> {
+fn read_targets(intake: &Intake) -> Result<Vec<u8>> {
     let fields = &intake.fields;
-    let document =
-        intake.document.as_ref().ok_or_else(|| ErrorCode::InvalidInput.with_message("upload the court's document"))?;
+    if has_rows(intake.get_kind()?) {
+        return read_list(fields, intake.targets_file.as_ref().map(|file| &*file.bytes));
+    }
     match (&intake.targets_file, fields.get_text("targets").trim()) {
         (None, "") => Err("the order has no targets; upload a file or paste the list".to_owned()),
         (None, _) | (_, "") => Ok(()),
@@ -62,6 +70,19 @@ pub fn build_request(intake: &Intake) -> Result<OrderRequest> {
         )),
     }
     .map_err(|message| ErrorCode::InvalidInput.with_message(message))?;
+    Ok(intake.targets_file.as_ref().map_or(fields.get_text("targets").as_bytes(), |file| &file.bytes).to_vec())
+}
+
+pub fn build_request(intake: &Intake) -> Result<OrderRequest> {
+    let fields = &intake.fields;
+    let document =
+        intake.document.as_ref().ok_or_else(|| ErrorCode::InvalidInput.with_message("upload the court's document"))?;
+    if intake.is_batch() {
+        let (file_name, batch) = (document.name.clone(), document.bytes.to_vec());
+        let served_ms = Some(parse_time(fields.get_text("served"))?);
+        return BatchRequest { file_name, batch, served_ms, exclude_invalid_rows: false }.into_order_request();
+    }
+    let targets = read_targets(intake)?;
     Ok(OrderRequest {
         kind: intake.get_kind()?,
         court: fields.get_text("court").into(),
@@ -72,16 +93,14 @@ pub fn build_request(intake: &Intake) -> Result<OrderRequest> {
         approval_deadline_ms: None,
         document_name: document.name.clone(),
         document: document.bytes.to_vec(),
-        targets: intake
-            .targets_file
-            .as_ref()
-            .map_or(fields.get_text("targets").as_bytes(), |file| &file.bytes)
-            .to_vec(),
+        targets,
         column: Some(fields.get_text("column").trim().to_owned()).filter(|column| !column.is_empty()),
         exclude_invalid_rows: false,
         accept_ambiguities: false,
         allow_unregistered: fields.is_checked("allow_unregistered"),
         recipient_banks: fields.parse_all("recipient")?,
         court_key: parse_court_key(fields.get_text("court_key"))?,
+        is_urgent: fields.is_checked("is_urgent"),
+        court_account: read_court_account(fields)?,
     })
 }

@@ -20,6 +20,7 @@ use crate::{
     web::{
         components::{abbreviate_id, capitalize, format_count, render_table},
         form::{Fields, Submission},
+        holds::summary::render_totals,
         layout::render_page,
         session::Session,
     },
@@ -73,7 +74,10 @@ pub async fn show_selection(session: Session) -> Result<Markup> {
             if let Some(error) = &review.ledger_error {
                 return Err(ErrorCode::Unavailable.with_message(error));
             }
-            warnings = render_warnings(&order, &review);
+            warnings = html! {
+                @if let Some(summary) = &review.rows { (render_totals(&session, summary)) }
+                (render_warnings(&order, &review))
+            };
         }
         orders.push((order, warnings));
     }

@@ -15,11 +15,12 @@ use super::{
 use crate::{
     Result,
     http::Path,
-    model::{BankParticipation, Decision, OrderDetail, OrderFile, OrderRecord, OrderStatus, ShareStatus},
+    model::{BankParticipation, Decision, OrderDetail, OrderFile, OrderRecord, OrderStatus, ShareStatus, has_rows},
     service::Permission,
     time::{format_time, format_time_with_seconds},
     web::{
         components::{capitalize, format_count, group_digits, render_badge, render_table},
+        holds::summary::{describe_effect, render_summary},
         layout::render_page,
         session::Session,
     },
@@ -56,6 +57,9 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
              a run of other freezes."
                 .into()
         }
+        (OrderStatus::Approved, OrderKind::Hold) => {
+            "Five banks have approved. An urgent hold takes effect within seconds, and a routine one within ten minutes.".into()
+        }
         (OrderStatus::Approved, _) => "Five banks have approved. The order is being entered in the ledger.".into(),
         (OrderStatus::Collecting, _) => {
             "The order is in the ledger. Decryption needs valid shares from five banks.".into()
@@ -71,16 +75,8 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
         (OrderStatus::Committed, OrderKind::Unfreeze) => {
             format!("The freeze was lifted at {time}. Accounts that another freeze covers stay frozen.")
         }
-        (
-            OrderStatus::Committed,
-            OrderKind::Reveal
-            | OrderKind::Identify
-            | OrderKind::Statement
-            | OrderKind::Balances
-            | OrderKind::Hold
-            | OrderKind::LiftHold
-            | OrderKind::Seize,
-        ) => {
+(OrderStatus::Committed, OrderKind::Balances | OrderKind::Hold | OrderKind::LiftHold | OrderKind::Seize) => describe_effect(order),
+(OrderStatus::Committed, OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement) => {
             if session.console.banks.is_recipient(order) {
                 "Every row has been decrypted and verified.".into()
             } else {
@@ -131,6 +127,12 @@ fn render_outcome_links(session: &Session, OrderDetail { order, progress, .. }: 
         .actions {
             @if can_view_result && progress.as_ref().is_some_and(|progress| progress.decrypted_ms.is_some()) {
                 a.button.primary href={ "/orders/" (order.order_id) "/result" } { "Open the result" }
+            }
+            @if has_rows(order.kind) {
+                a.button.primary href={ "/orders/" (order.order_id) "/outcomes" } { "Open the rows" }
+                a.button href=(format_file_path(order, OrderFile::Evidence)) { "Evidence bundle" }
+            } @else if order.kind == OrderKind::Balances {
+                a.button.primary href={ "/holds?order_id=" (order.order_id) } { "Open the holds" }
             }
             @if can_view_result && has_court_key {
                 a.button href=(format_file_path(order, OrderFile::CourtPackage)) { "Download the court's package" }
@@ -208,7 +210,13 @@ pub fn render_particulars(session: &Session, order: &OrderRecord) -> Markup {
             dt { "Court" } dd { (order.court) }
             dt { "Case number" } dd { (order.case_number) }
             dt { "Legal basis" } dd { (order.legal_basis) }
-            dt { "Document" } dd { (render_document_link(order)) }
+            dt { "Document" } dd {
+                (render_document_link(order))
+                @if let Some(batch_key) = order.batch_key {
+                    " (" a href=(format_file_path(order, OrderFile::SignedList)) { "its list" } ")"
+                    small { "A batch, signed with the key " code { (batch_key) } }
+                }
+            }
             @if let Some(freeze_id) = order.lifts {
                 dt { "Freeze to lift" }
                 dd {
@@ -223,7 +231,7 @@ pub fn render_particulars(session: &Session, order: &OrderRecord) -> Markup {
             } @else {
                 dt { "Targets" }
                 dd {
-                    a href={ "/orders/" (order.order_id) "/targets" } {
+                    a href={ "/orders/" (order.order_id) @if has_rows(order.kind) { "/outcomes" } @else { "/targets" } } {
                         (format_count(order.target_count, get_target_noun(order.kind)))
                     }
                     (render_excluded_rows(order))
@@ -269,6 +277,12 @@ pub async fn show_order(session: Session, Path(order_id): Path<OrderId>) -> Resu
         .columns {
             section #particulars data-live { h2 { "Order" } (render_particulars(&session, order)) }
             section #banks data-live { h2 { "Banks" } (render_banks(&session, &detail)) }
+        }
+        div #rows data-live="slow" {
+            @if let Some(summary) = review.as_ref().and_then(|review| review.rows.as_ref()) { section {
+                h2 { @if summary.first_rows.len() < order.target_count { "Totals and first rows" } @else { "Rows" } }
+                (render_summary(&session, summary))
+            } }
         }
         div #overlaps data-live="slow" {
             @if let Some(review) = review.filter(|review| review.overlaps.total_count > 0) {

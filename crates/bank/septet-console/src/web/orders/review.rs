@@ -22,15 +22,23 @@ pub fn render_warnings(order: &OrderRecord, review: &OrderReview) -> Markup {
         @if !review.ambiguities.is_empty() { div.notice.warning {
             strong { "The proposer has accepted an ambiguous list." }
             " Compare these parts, which the order ignores, with the court's document."
-            @if order.kind == OrderKind::Freeze { " The freeze holds the whole balance of each account." }
+            @if order.kind == OrderKind::Freeze { " The freeze holds the whole balance of each account. An amount needs a hold." }
             ul { @for ambiguity in &review.ambiguities { li { (capitalize(ambiguity)) } } }
         } }
         @if let Some(error) = &review.court_key_error {
-            p.notice.error { strong { "The ledger will refuse this order. " } (capitalize(error)) "." }
+            @let verdict = if order.batch_key.is_some() { "This bank cannot approve the batch. " } else { "The ledger will refuse this order. " };
+            p.notice.error { strong { (verdict) } (capitalize(error)) "." }
+        } @else if review.is_court_key_registered && order.batch_key.is_some() {
+            p.notice.success { "The batch is signed with a registered key of " (order.court) ", and each row of the order is one of its rows." }
         } @else if review.is_court_key_registered {
             p.notice.success { "Five banks have registered the court key for " (order.court) "." }
         } @else if let Some(court_key) = order.get_court_key().filter(|_| order.is_open()) {
             p.notice.warning { (COURT_KEY_WARNING) br; code { (court_key) } }
+        }
+        @if let Some(error) = &review.seizure_error {
+            p.notice.error { strong { "The seizure is not confirmed. " } (capitalize(error)) "." }
+        } @else if review.is_seizure_confirmed {
+            p.notice.success { "This bank has decrypted the balances itself: each hold has caught the amount to seize." }
         }
         @if let Some(sequence) = review.revocation_sequence {
             p.notice.success { "The withdrawal is final: ledger entry " (sequence) " revokes the order." }
@@ -39,8 +47,8 @@ pub fn render_warnings(order: &OrderRecord, review: &OrderReview) -> Markup {
                 "The ledger has not recorded the withdrawal yet. Until it does, five approvals can still commit the order."
             }
         }
-        @if order.kind == OrderKind::Freeze && review.unregistered_count > 0 { p.notice.warning {
-            "The freeze names " a href=(freeze_path) { (format_count(review.unregistered_count, "account")) }
+        @if !is_lift && review.unregistered_count > 0 { p.notice.warning {
+            "The " (order.kind) " names " a href=(freeze_path) { (format_count(review.unregistered_count, "account")) }
             " that no bank has registered. A mistyped id leaves the intended account free."
         } }
         @if (is_lift || order.lifted_by.is_some()) && review.still_frozen_count > 0 { p.notice.warning {

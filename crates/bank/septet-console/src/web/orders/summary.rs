@@ -6,23 +6,20 @@ use septet_ledger::OrderKind;
 
 use crate::{
     Result,
-    model::{Decision, OfficerRole, OrderRecord, OrderStatus},
+    model::{Decision, OfficerRole, OrderRecord, OrderStatus, has_rows},
     service::Console,
     web::{
         components::{format_count, render_badge},
+        holds::summary::count_omitted_rows,
         session::Session,
     },
 };
 
 pub fn get_target_noun(kind: OrderKind) -> &'static str {
     match kind {
-        OrderKind::Freeze
-        | OrderKind::Identify
-        | OrderKind::Statement
-        | OrderKind::Balances
-        | OrderKind::Hold
-        | OrderKind::LiftHold
-        | OrderKind::Seize => "account",
+        OrderKind::Freeze | OrderKind::Identify | OrderKind::Statement | OrderKind::Balances => "account",
+        OrderKind::Hold | OrderKind::Seize => "amount",
+        OrderKind::LiftHold => "hold",
         OrderKind::Unfreeze => "freeze",
         OrderKind::Reveal => "payment",
     }
@@ -36,10 +33,10 @@ pub fn describe_scope(kind: OrderKind, target_count: usize) -> String {
         OrderKind::Reveal => "Reveal",
         OrderKind::Identify => "Identify",
         OrderKind::Statement => "Statement",
-        OrderKind::Balances => "Balances",
+        OrderKind::Balances => "Disclose the balances of",
         OrderKind::Hold => "Hold",
-        OrderKind::LiftHold => "Lift holds of",
-        OrderKind::Seize => "Seize from",
+        OrderKind::LiftHold => "Lift",
+        OrderKind::Seize => "Seize",
     };
     format!("{verb} {}", format_count(target_count, get_target_noun(kind)))
 }
@@ -112,6 +109,11 @@ pub fn render_status(session: &Session, order: &OrderRecord) -> Markup {
         },
         OrderStatus::Approved => ("information", "Committing"),
         OrderStatus::Collecting => ("information", "Decrypting"),
+        OrderStatus::Committed if order.refused_row_count == order.target_count => ("error", "Not applied"),
+        OrderStatus::Committed if has_rows(order.kind) && count_omitted_rows(order) > 0 => {
+            ("warning", "Partly applied")
+        }
+        OrderStatus::Committed if has_rows(order.kind) => ("success", "Applied"),
         OrderStatus::Committed if order.lifted_by.is_some() => ("neutral", "Lifted"),
         OrderStatus::Committed if order.kind == OrderKind::Freeze => ("success", "In force"),
         OrderStatus::Committed if session.console.banks.is_recipient(order) => ("success", "Result ready"),

@@ -1,7 +1,7 @@
 //! The pages of an order's result.
 
 mod flow_diagram;
-mod report;
+pub(super) mod report;
 pub(super) mod selection;
 mod tables;
 
@@ -109,13 +109,7 @@ async fn show_rows(session: Session, Path(order_id): Path<OrderId>, Query(query)
     let label = match detail.order.kind {
         OrderKind::Reveal => "Payment reference, account or exact amount",
         OrderKind::Identify => "Name, identity number, address or account",
-        OrderKind::Freeze
-        | OrderKind::Unfreeze
-        | OrderKind::Statement
-        | OrderKind::Balances
-        | OrderKind::Hold
-        | OrderKind::LiftHold
-        | OrderKind::Seize => "Account",
+        _ => "Account",
     };
     let headings = get_row_headings(detail.order.kind);
     let body = html! {

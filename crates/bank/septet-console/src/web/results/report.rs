@@ -15,12 +15,13 @@ use crate::{
     Result,
     error::require,
     http::Path,
-    model::{OrderRecord, OrderStatus, PageQuery},
+    model::{OrderRecord, OrderStatus, PageQuery, has_rows},
     service::Permission,
     time::{format_time, get_time_ms},
     web::{
         components::{abbreviate_id, format_count, group_digits, render_table},
         health::GENESIS_PATH,
+        holds::summary::render_report,
         layout::render_page,
         orders::{
             detail::{render_banks, render_blames, render_particulars},
@@ -35,7 +36,7 @@ use crate::{
 const MAX_PRINTED_ROWS: usize = 1000;
 const MAX_PRINTED_TOTALS: usize = 50;
 
-fn render_excerpt<T>(
+pub fn render_excerpt<T>(
     title: &str,
     headings: &[&str],
     items: &[T],
@@ -115,13 +116,18 @@ pub async fn show_report(session: Session, Path(order_id): Path<OrderId>) -> Res
         "the report is available when the order has been executed"
     );
     let has_result = console.banks.is_recipient(order) && session.officer.has_permission(Permission::ViewResults);
-    let (file, command) = if has_result { ("evidence bundle", "audit") } else { ("order's certificate", "order") };
+    let (file, command) = if has_result || has_rows(order.kind) {
+        ("evidence bundle", "audit")
+    } else {
+        ("order's certificate", "order")
+    };
     let lifted_accounts = match order.lifts.or(order.lifted_by.map(|_| order_id)) {
         Some(freeze_id) => Some(render_lifted_accounts(&session, freeze_id).await?),
         None => None,
     };
-    // A later order changes what the report on a freeze or a lift says, but not a result.
-    let refresh = matches!(order.kind, OrderKind::Freeze | OrderKind::Unfreeze).then_some("slow");
+    // A later order changes what the report on a freeze, a lift or a hold says, but not a result.
+    let refresh = matches!(order.kind, OrderKind::Freeze | OrderKind::Unfreeze | OrderKind::Hold | OrderKind::Balances)
+        .then_some("slow");
     let content = html! {
         article #report .report data-live=[refresh] {
             // A browser repeats the header of a table on each printed page.
@@ -148,6 +154,8 @@ pub async fn show_report(session: Session, Path(order_id): Path<OrderId>) -> Res
                 }
                 @if has_result {
                     (render_result(&session, order, &query)?)
+                } @else if has_rows(order.kind) || order.kind == OrderKind::Balances {
+                    (render_report(&session, order, &query).await?)
                 } @else if let Some(lifted_accounts) = lifted_accounts {
                     (lifted_accounts)
                 } @else {

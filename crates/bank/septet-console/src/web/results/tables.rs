@@ -18,13 +18,7 @@ pub fn get_row_headings(kind: OrderKind) -> &'static [&'static str] {
     match kind {
         OrderKind::Identify => &["Account", "Name and address", "Date of birth", "Identity number", "Home bank"],
         OrderKind::Reveal => &["Reference", "Time", "Sender", "Recipient", ">Amount"],
-        OrderKind::Freeze
-        | OrderKind::Unfreeze
-        | OrderKind::Statement
-        | OrderKind::Balances
-        | OrderKind::Hold
-        | OrderKind::LiftHold
-        | OrderKind::Seize => &[],
+        _ => &[],
     }
 }
 

@@ -4,8 +4,8 @@ use anyhow::{Result, bail};
 use septet_ledger::{AmountError, Currency};
 use septet_table::{Records, UnreadColumn, matches_heading};
 
-use super::amount::{get_symbol, strip_symbol};
 use super::payroll::{PayrollRecord, resembles_payee};
+use septet_table::amount::{get_symbol, strip_symbol};
 
 /// The headings of columns that have text, and never an amount.
 const TEXT_HEADINGS: [&str; 6] = ["name", "first name", "last name", "full name", "employee name", "email"];

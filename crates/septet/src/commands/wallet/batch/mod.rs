@@ -1,7 +1,6 @@
 //! `septet wallet pay --batch`.
 
 mod ambiguity;
-mod amount;
 mod payroll;
 #[cfg(test)]
 mod tests;

@@ -8,8 +8,8 @@ use septet_table::{Column, Record, Records, ReportedRow, RowLocation, Table};
 use septet_wallet::{Instruction, Memo, Payee, PaymentId};
 
 use super::ambiguity::list_ambiguities;
-use super::amount::{check_heading, get_symbol, parse_amount};
 use crate::commands::wallet::pay::create_instruction;
+use septet_table::amount::{check_heading, get_symbol, parse_amount};
 
 const MAX_ROW_COUNT: usize = 10_000;
 const MAX_REPORTED_ROWS: usize = 20;

@@ -3,7 +3,8 @@
 use anyhow::{Context as _, Result, bail, ensure};
 use septet_crypto::Amount;
 use septet_ledger::{AmountError, Currency};
-use septet_table::Field;
+
+use crate::Field;
 
 /// The largest difference from a whole number of minor units that counts as the rounding error of a formula.
 const MAX_ROUNDING_ERROR: f64 = 1e-4;
@@ -11,7 +12,7 @@ const MAX_ROUNDING_ERROR: f64 = 1e-4;
 const MAX_MINOR_UNITS: f64 = 1e15;
 
 /// Returns the symbol of `currency`, or its code if it has no well-known symbol.
-pub(super) fn get_symbol(currency: &Currency) -> &str {
+pub fn get_symbol(currency: &Currency) -> &str {
     match currency.code.as_str() {
         "EUR" => "€",
         "GBP" => "£",
@@ -21,13 +22,14 @@ pub(super) fn get_symbol(currency: &Currency) -> &str {
     }
 }
 
-pub(super) fn strip_symbol<'a>(text: &'a str, currency: &Currency) -> &'a str {
+/// Removes the symbol of `currency` from the start or the end of `text`.
+pub fn strip_symbol<'a>(text: &'a str, currency: &Currency) -> &'a str {
     let symbol = get_symbol(currency);
     text.strip_prefix(symbol).or_else(|| text.strip_suffix(symbol)).unwrap_or(text)
 }
 
 /// Refuses a heading such as `Amount ($)` or `Amount %` that gives its column another unit than `currency`.
-pub(super) fn check_heading(heading: &str, currency: &Currency) -> Result<()> {
+pub fn check_heading(heading: &str, currency: &Currency) -> Result<()> {
     let is_unit = |character: char| {
         !(character.is_alphanumeric() || character.is_whitespace() || "()[]{}<>（）_-–—/:.,*'\"".contains(character))
     };
@@ -59,7 +61,7 @@ fn parse_displayed_number(text: &str, currency: &Currency) -> Option<f64> {
 }
 
 /// Returns the minor units of `field`. A number must be displayed as it is stored, and in no other unit.
-pub(super) fn parse_amount(field: Field<'_>, currency: &Currency) -> Result<Amount> {
+pub fn parse_amount(field: Field<'_>, currency: &Currency) -> Result<Amount> {
     let text = strip_symbol(field.text, currency);
     let Some(number) = field.number else {
         return match currency.parse_amount(text) {

@@ -1,0 +1,158 @@
+//! Turns a court's list into the rows of an order, and reports each row that the ledger would refuse.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use rusqlite::Connection;
+use septet_crypto::{AccountId, OrderId, encode};
+use septet_evidence::holds::{HoldList, HoldTerms, RowCase, SignedBatch, VerifiedBatch};
+use septet_ledger::{OrderAction, OrderKind};
+use tokio::task::block_in_place;
+
+use super::{Holds, approval::check_decrypted, balances::MAX_BALANCE_WAIT, to_input_error};
+use crate::{
+    ErrorCode, Result, error::require, model::OrderRequest, service::normalize_text, time::get_ledger_time_ms,
+};
+
+/// What only the proposer knows of a court's list.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProposedList {
+    /// The number of each of the order's rows in the list.
+    pub row_numbers: Vec<u32>,
+    /// The number of each row that is left out, with the cause.
+    pub(super) exclusions: BTreeMap<u32, String>,
+}
+
+impl ProposedList {
+    pub fn new(list: &HoldList) -> Self {
+        Self {
+            row_numbers: list.rows.iter().map(|row| row.location.row_number).collect(),
+            exclusions: list.invalid_rows.iter().map(|row| (row.location.row_number, row.cause.clone())).collect(),
+        }
+    }
+
+    pub fn insert_list(&self, connection: &Connection, order_id: OrderId) -> Result<()> {
+        let sql = "INSERT INTO proposed_lists VALUES (?, ?)";
+        Ok(connection.execute(sql, (order_id.to_string(), encode(self))).map(drop)?)
+    }
+}
+
+fn read_terms(request: &OrderRequest) -> Result<HoldTerms> {
+    Ok(match (request.kind, request.court_account) {
+        (OrderKind::Hold, _) => HoldTerms::Hold { is_urgent: request.is_urgent },
+        (OrderKind::LiftHold, _) => HoldTerms::LiftHold,
+        (_, Some(court_account)) => HoldTerms::Seize { court_account },
+        (_, None) => return Err(ErrorCode::InvalidInput.with_message("a seizure needs the court's account")),
+    })
+}
+
+impl Holds {
+    /// Reads and checks the list of a hold, lift or seizure. The console must have recorded the ledger's orders.
+    pub async fn read_rows(self: &Arc<Self>, request: &OrderRequest) -> Result<(OrderAction, HoldList)> {
+        let terms = read_terms(request)?;
+        let case_number = normalize_text("the case number", &request.case_number, septet_ledger::MAX_CASE_TEXT_BYTES)?;
+        let batch = self.read_batch(request).await?;
+        let mut list = match &batch {
+            Some(batch) => batch.list.clone(),
+            None => block_in_place(|| HoldList::read(&request.targets, request.kind, &self.genesis.currency))
+                .map_err(to_input_error)?,
+        };
+        list.retain_rows(|row| match &row.case_number {
+            Some(row_case) if batch.is_none() && *row_case != case_number => Err(format!(
+                "the row's case is {row_case:?}, expected {case_number:?}; only a signed batch can have several cases"
+            )),
+            _ => Ok(()),
+        });
+        let versions = match terms {
+            HoldTerms::Hold { .. } => self.check_new_holds(&mut list, request.allow_unregistered).await?,
+            HoldTerms::LiftHold => self.check_lifts(&mut list).await?,
+            HoldTerms::Seize { court_account } => self.check_seizures(&mut list, court_account).await?,
+        };
+        let rows = list.rows.iter().map(|row| {
+            let case =
+                batch.as_ref().map_or_else(|| RowCase::from_public_case(&case_number), |batch| batch.derive_case(row));
+            (row, case.compute_hash(), versions.get(&row.account).copied().unwrap_or_default())
+        });
+        let action = terms.build_action(rows).ok_or_else(|| anyhow::anyhow!("a checked row lacks a value"))?;
+        Ok((action, list))
+    }
+
+    /// Returns the request's document if it is a signed batch, whose key must be registered for its court.
+    async fn read_batch(&self, request: &OrderRequest) -> Result<Option<VerifiedBatch>> {
+        if !SignedBatch::has_magic(&request.document) {
+            require!(
+                !SignedBatch::has_magic(&request.targets),
+                InvalidInput,
+                "the list is a signed batch; enter it as a batch, which needs no other document"
+            );
+            return Ok(None);
+        }
+        require!(request.targets.is_empty(), InvalidInput, "the document is a signed batch, which has its own list");
+        let batch = block_in_place(|| SignedBatch::from_bytes(&request.document)?.verify(&self.genesis));
+        let batch = batch.map_err(to_input_error)?;
+        let actual_kind = batch.content.terms.get_kind();
+        require!(actual_kind == request.kind, InvalidInput, "the batch's kind is {actual_kind}, not {}", request.kind);
+        self.ledger.check_court_key(&batch.content.case.court, batch.court_key).await?;
+        Ok(Some(batch))
+    }
+
+    /// Like the other two checks, it returns the versions of the accounts that the rows must name.
+    async fn check_new_holds(&self, list: &mut HoldList, allow_unregistered: bool) -> Result<BTreeMap<AccountId, u64>> {
+        let accounts = Vec::from_iter(list.rows.iter().map(|row| row.account));
+        let (mut statuses, now_ms) = (self.ledger.query_accounts(&accounts).await?.into_iter(), get_ledger_time_ms());
+        list.retain_rows(|row| {
+            if !(statuses.next().is_some_and(|status| status.is_registered) || allow_unregistered) {
+                Err("no bank has registered this account".into())
+            } else if row.expiry_ms.is_some_and(|expiry_ms| expiry_ms <= now_ms) {
+                Err("the expiry has passed".into())
+            } else {
+                Ok(())
+            }
+        });
+        Ok(BTreeMap::new())
+    }
+
+    async fn check_lifts(&self, list: &mut HoldList) -> Result<BTreeMap<AccountId, u64>> {
+        let accounts = self.query_holds(list.rows.iter().map(|row| row.account).collect()).await?;
+        list.retain_rows(|row| {
+            let mut holds = accounts.get(&row.account).into_iter().flat_map(|held| &held.holds.holds);
+            let hold = holds.find(|hold| Some(hold.id) == row.hold_id);
+            let remaining_amount = hold.ok_or("the hold is not an active hold on this account")?.amount;
+            let remaining_text = self.genesis.currency.format_amount(remaining_amount);
+            let is_covered = row.amount.is_none_or(|amount| amount <= remaining_amount);
+            is_covered.then_some(()).ok_or(format!("the amount exceeds the {remaining_text} that remain of the hold"))
+        });
+        Ok(BTreeMap::new())
+    }
+
+    async fn check_seizures(
+        self: &Arc<Self>,
+        list: &mut HoldList,
+        court_account: AccountId,
+    ) -> Result<BTreeMap<AccountId, u64>> {
+        let is_registered =
+            self.ledger.query_accounts(&[court_account]).await?.iter().all(|status| status.is_registered);
+        require!(is_registered, InvalidInput, "no bank has registered the court's account {court_account}");
+        let mut accounts = self.query_holds(list.rows.iter().map(|row| row.account).collect()).await?;
+        self.add_balances(&mut accounts, MAX_BALANCE_WAIT).await?;
+        check_decrypted(&accounts)?;
+        let mut versions = BTreeMap::new();
+        list.retain_rows(|row| {
+            let hold_id = row.hold_id.ok_or("the row names no hold")?;
+            let (amount, version) = self.check_seizure_row(&accounts, (row.account, hold_id), row.amount)?;
+            row.amount = Some(amount);
+            versions.insert(row.account, version);
+            Ok(())
+        });
+        Ok(versions)
+    }
+
+    /// Returns those of `accounts` that have an active hold.
+    pub async fn select_held_accounts(&self, accounts: BTreeSet<AccountId>) -> Result<BTreeSet<AccountId>> {
+        let accounts = self.query_holds(accounts).await?.into_iter();
+        Ok(accounts.filter(|(_, held)| !held.holds.holds.is_empty()).map(|(account, _)| account).collect())
+    }
+}

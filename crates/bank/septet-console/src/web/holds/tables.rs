@@ -1,0 +1,111 @@
+//! The cells of rows and of active holds.
+
+use maud::{Markup, html};
+use septet_crypto::Amount;
+use septet_ledger::{HoldId, OrderKind};
+
+use crate::{
+    model::{CaughtAmount, HoldState, OrderRow, RowStatus},
+    service::Permission,
+    time::format_time,
+    web::{
+        components::{capitalize, format_money, render_badge},
+        orders::summary::render_case_link,
+        session::Session,
+    },
+};
+
+pub(super) const HOLD_HEADINGS: &[&str] = &["Account and hold", "Case", "Terms", "Now"];
+
+pub(super) fn list_row_headings(kind: OrderKind, is_committed: bool) -> Vec<&'static str> {
+    let state_heading = (kind == OrderKind::Hold && is_committed).then_some("Now");
+    ["Case", "Account and hold", ">Amount", "Status"].into_iter().chain(state_heading).collect()
+}
+
+fn format_amount(session: &Session, amount: Amount) -> String {
+    format_money(&session.console.genesis.currency, amount)
+}
+
+fn render_hold_id(hold_id: HoldId) -> Markup {
+    html! { small { "Hold " code { (hold_id) } } }
+}
+
+fn render_terms(priority: Option<u16>, expiry_ms: Option<u64>) -> Markup {
+    html! {
+        @if let Some(priority) = priority { small.nowrap { "Priority " (priority) } }
+        @if let Some(expiry_ms) = expiry_ms { small { "Expires " (format_time(expiry_ms)) } }
+    }
+}
+
+/// Renders what remains of `hold` and what it has caught, with the orders that a maker can start from it.
+fn render_state(session: &Session, hold: &HoldState) -> Markup {
+    let format_path = |kind| format!("/orders/new?kind={kind}&account={}&hold={}", hold.account, hold.hold_id);
+    html! {
+        span.nowrap { "Holds " (format_amount(session, hold.remaining_amount)) }
+        @match hold.caught {
+            Some(CaughtAmount::Known { amount, time_ms }) => {
+                div.nowrap { strong { "Caught " (format_amount(session, amount)) } }
+                small { "as of " (format_time(time_ms)) }
+            }
+            Some(CaughtAmount::Pending) => small { "The balance is being decrypted." },
+            Some(CaughtAmount::Outdated) => small { "What it has caught needs a new balance order." },
+            None => {}
+        }
+        @if session.officer.has_permission(Permission::EnterOrders) { small.row-actions {
+            a href=(format_path(OrderKind::Seize)) { "Seize" }
+            a href=(format_path(OrderKind::LiftHold)) { "Lift" }
+            a href=(format_path(OrderKind::Balances)) { "Check again" }
+        } }
+    }
+}
+
+pub(super) fn render_hold(session: &Session, hold: &HoldState) -> Markup {
+    let order = session.console.queue.get_order(&session.officer, hold.hold_id.order_id);
+    html! {
+        td { code { (hold.account) } (render_hold_id(hold.hold_id)) }
+        td { @if let Ok(detail) = order { (render_case_link(&detail.order)) } }
+        td { (render_terms(Some(hold.priority), hold.expiry_ms)) }
+        td { (render_state(session, hold)) }
+    }
+}
+
+/// `hold` is present if the table has the column of present states, and its content if the row's hold is active.
+pub(super) fn render_row(
+    session: &Session,
+    kind: OrderKind,
+    row: &OrderRow,
+    hold: Option<Option<&HoldState>>,
+) -> Markup {
+    let (class, label) = match row.status {
+        RowStatus::Pending => ("neutral", "No effect yet"),
+        RowStatus::Applied => ("success", "Applied"),
+        RowStatus::Refused => ("error", "Refused"),
+        RowStatus::Excluded => ("error", "Excluded"),
+    };
+    // The id of a new hold changes with its order, until that is committed.
+    let hold_id = row.hold_id.filter(|_| kind != OrderKind::Hold || row.status == RowStatus::Applied);
+    html! {
+        td {
+            @if let Some(case_number) = &row.case_number { (case_number) }
+            @if let Some(number) = row.row_number { small.nowrap { "Row " (number) } }
+        }
+        td {
+            @if let Some(account) = row.account { code { (account) } }
+            @if let Some(hold_id) = hold_id { (render_hold_id(hold_id)) }
+        }
+        td.number {
+            @match row.applied_amount.or(row.amount) {
+                Some(amount) => (format_amount(session, amount)),
+                None => { @if row.hold_id.is_some() { "All" } }
+            }
+            (render_terms(row.priority, row.expiry_ms))
+        }
+        td { (render_badge(class, label)) @if let Some(cause) = &row.cause { small { (capitalize(cause)) "." } } }
+        @if let Some(hold) = hold.filter(|_| kind == OrderKind::Hold) { td {
+            @match hold {
+                Some(hold) => (render_state(session, hold)),
+                None => { @if row.status == RowStatus::Applied { "The hold has ended." } }
+            }
+        } }
+    }
+}
