@@ -114,6 +114,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [wallet-copies](wallet-copies.md) | How two copies of a wallet pay a name once, and what an old copy does about a lost one. |
 | [wallet-core](wallet-core.md) | The core of a wallet with account states, which does no I/O. |
 | [wallet-network](wallet-network.md) | How a wallet verifies relays, mailbox hosts and banks, and fails over between them. |
+| [wallet-leaks](wallet-leaks.md) | How a restore, a witness and a sync stopped naming operations, and which leaks must remain. |
 | [wallet-driver](wallet-driver.md) | The store, the loop and the prover around that core. |
 | [wallet-importer](wallet-importer.md) | How a wallet migrates from the first circuit. |
 | [shop-server](shop-server.md) | The long-running wallet of a shop. |

@@ -58,7 +58,7 @@ shop commits many sales with one sync. Inputs, requests and events are plain enu
 ## Behaviour
 
 **Delays.** An attempt starts a uniform time of up to 4.5 s after the later of two events: the wallet's last access, and the commit of its subaccount's previous operation. Time that has passed counts. A scan, an
-import, the opening and the command of a batch count as accesses, and the driver reports the others. The delay precedes the witness, so the anchor is fresh. Sweeps have none, and none follows an absorption for a waiting payment.
+import, the opening and the command of a batch count as accesses, and the driver reports the others. The delay precedes the witness, so the anchor is fresh. Sweeps have none, and none separates two absorptions for a waiting payment.
 
 **Planning.** The poorest idle subaccount that can pay with the largest note does so. While many payments wait, the richest halves its balance into a note, which another subaccount absorbs in its first payment. If no
 subaccount can pay, the richest gathers notes and then the others' balances. Under a hold that is subaccount 0. Otherwise notes wait until there are 16.

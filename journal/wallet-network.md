@@ -39,8 +39,7 @@ A relay that carries the context and then drops only submissions costs 750 ms on
 
 - **Private reads pass through the relays.** `ApiClient` takes a tunnel, so the failover between banks exists once. A directory of a restore can have 4 MB, so responses got three larger sizes.
 - **A receipt's ciphertexts derive from the seed.** Storing them before the first write would have cost a sync of the disk on the way to "paid". Only the write to a second host that has failed is stored.
-- **A restore fetches each operation from one random bank.** The private lookup gives positions, but the core needs the escrow in the body, and no table has bodies. A table of them would be 9 MB for each window of
-  10,240 operations. A bank can therefore group a restore's operations by time. The request names a position and not a nullifier, because a false match of the five-byte prefix would disclose an unspent one.
+- **A restore first fetched each operation from one random bank**, to avoid a table of bodies. That [linked them](wallet-leaks.md), so the table now exists.
 - **Proving keys come in parts** of 63 KiB to 1 MiB, by the time that the last part took. The hash covers only the whole key, so a mismatch excludes every bank that supplied a part.
 - **Each host has its own long poll, which outlives the other's responses.** Restarting both after each response would let a host that answers at once starve the other.
 

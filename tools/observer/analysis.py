@@ -69,7 +69,10 @@ def count_payments(buckets: list[Bucket]) -> float:
 def guess_positions(party: str, trials: list[tuple[Log, list[Note]]]) -> dict[str, list[Guess]]:
     guesses = defaultdict(list)
     for log, notes in trials:
-        for rule, buckets in VIEW_FUNCTIONS[party](log).candidates.items():
+        view = VIEW_FUNCTIONS[party](log)
+        named_count = sum(note.sequence in view.sequences for note in notes)
+        guesses["named operations"].append(Guess(len(view.sequences), named_count))
+        for rule, buckets in view.candidates.items():
             correct_count = sum(any(note in bucket for bucket in buckets) for note in notes)
             guesses[rule].append(Guess(count_payments(buckets), correct_count))
     return guesses

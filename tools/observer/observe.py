@@ -12,17 +12,10 @@ from pathlib import Path
 
 from analysis import Score, score_trials
 from network import SCANNED_NOTE_COUNT, Network
-from scenario import Question, Scenario, Trials
+from scenario import Scenario, Trials
 from seeded_leaks import seed_leaks
-from views import BANKS, HOST
 
 SCENARIO_INTERVAL_S = 8
-# docs/known-issues.md describes each.
-KNOWN_LEAKS = {
-    Question(BANKS, "restore", "sent payments"),
-    Question(BANKS, "pay with absorptions", "the next operation"),
-    Question(HOST, "restore, then pay", "previous payment"),
-}
 
 
 def record_trials(network: Network, trial_count: int) -> Trials:
@@ -44,14 +37,14 @@ def record_trials(network: Network, trial_count: int) -> Trials:
 
 
 def print_scores(trials: Trials) -> bool:
-    """Print one row for each question. Return whether there are any, and only the known ones have a leak."""
+    """Print one row for each question. Return whether there are any, and none has a leak."""
     print("| Party | Command | Subject | Best rule | Hits | Set size | p | Leak |\n|---|---|---|---|--:|--:|--:|---|")
     scores = score_trials(trials)
     for question, score in sorted(scores.items()):
         hits, size = f"{score.count_hits()} of {len(score.guesses)}", f"{score.compute_set_size():,.0f}"
-        verdict = ("known" if question in KNOWN_LEAKS else "NEW") if score.is_leak() else "no"
+        verdict = "YES" if score.is_leak() else "no"
         print(f"| {' | '.join([*question, score.rule, hits, size, f'{score.compute_p_value():.1g}', verdict])} |")
-    return bool(scores) and all(question in KNOWN_LEAKS for question, score in scores.items() if score.is_leak())
+    return bool(scores) and not any(map(Score.is_leak, scores.values()))
 
 
 def check_seeded_leaks(trials: Trials) -> bool:

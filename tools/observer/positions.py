@@ -55,6 +55,8 @@ class Session:
         self.events: set[str] = set()
         # The notes that the request names, by rule.
         self.candidates: dict[str, list[Bucket]] = defaultdict(list)
+        # The sequence numbers that it names.
+        self.sequences: set[int] = set()
         match request.path.partition("?")[0].split("/")[2:]:
             case ["reads"]:
                 self.decode_read(Reader(request.body[1:]))
@@ -63,11 +65,11 @@ class Session:
             case ["tiles", level, index, _]:
                 size = TILE_WIDTH ** (int(level) + 1)
                 self.candidates["tiles"].append(Bucket(0, 0, int(index) * size, (int(index) + 1) * size))
-            case ["note-operations", position]:
-                self.candidates["named operations"].append(Bucket(0, 0, int(position), int(position) + 2))
             case ["proving-key-parts", *_]:
                 self.events.add("key download")
-            case ["nullifiers" | "operations", _]:
+            case ["operations", sequence]:
+                self.add_operation(int(sequence))
+            case ["nullifiers", _]:
                 self.events.add("query for an operation")
             case ["freeze-list", *_]:
                 self.events.add("freeze version")
@@ -75,6 +77,10 @@ class Session:
                 pass
             case _:
                 raise ValueError(f"the observer cannot decode a request for {request.path}")
+
+    def add_operation(self, sequence: int) -> None:
+        self.events.add("query for an operation")
+        self.sequences.add(sequence)
 
     def add_bound(self, position: int) -> None:
         self.candidates["bounds"].append(Bucket(0, 0, position - BOUND_RADIUS, position + BOUND_RADIUS))
@@ -117,8 +123,9 @@ class Session:
                 if (bucket := Bucket(0, 0, reader.read_integer(8), reader.read_integer(8))).end > SCANNED_NOTE_COUNT:
                     self.add_window(bucket)
             case 3:  # Change
-                self.events.add("query for an operation")
-                self.add_bound([reader.read_integer(size) for size in (8, 8, 1)][1])
+                sequence, since_note_count, _ = map(reader.read_integer, (8, 8, 1))
+                self.add_operation(sequence)
+                self.add_bound(since_note_count)
             case 4:  # FreezeUpdate
                 self.events.add("freeze version")
                 reader.read_integer(8)
@@ -128,5 +135,7 @@ class Session:
             case 6:  # Directory
                 _, start, end, _ = map(reader.read_integer, (1, 8, 8, 1))
                 self.add_lookup(Bucket(0, 0, start, end))
+            case 7:  # Operations
+                self.add_window(Bucket(0, 0, reader.read_integer(8), reader.read_integer(8)))
             case variant:
-                raise ValueError(f"table variant is {variant}, expected 0 to 6")
+                raise ValueError(f"table variant is {variant}, expected 0 to 7")

@@ -217,6 +217,7 @@ class Scenario:
         wait_for_other_payments()
         trial = self.pay_payee(command := "pay after a killed pay")
         killed_payment = self.network.find_submitted_operation(submissions[0])
+        self.trials.add_notes([HOST], command, "its payment", trial.payer_log, [killed_payment.state])
         log = self.payer.record_command("sync")
         self.trials.add_notes([HOST], "sync after a killed pay", "sent payments", log, [killed_payment.state])
         self.trials.add_timing([BANKS], command, "the next payment", trial._replace(source=killed_payment))

@@ -2,13 +2,15 @@
 
 import struct
 from collections.abc import Iterator
+from dataclasses import replace
 
-from network import Log, Note
+from network import Log, Note, Payment
 from recording_proxy import Exchange
 from scenario import Question, TimingTrial, Trials
 from views import BANKS, COMMAND_OFFSET, HOST, OBSERVED_BANKS, OBSERVED_HOST, RELAY, list_write_times_s
 
 SNAPSHOT_BODY = bytes(COMMAND_OFFSET) + b"\1"
+ROUND_TRIP_MS = 30
 
 
 def create_request(gateway: str, path: str, body: bytes = b"", time_s: float = 1) -> Exchange:
@@ -16,12 +18,12 @@ def create_request(gateway: str, path: str, body: bytes = b"", time_s: float = 1
 
 
 def name_operation(note: Note) -> Log:
-    return [create_request(OBSERVED_BANKS[0], f"/v1/note-operations/{note.position}")]
+    return [create_request(OBSERVED_BANKS[0], f"/v1/operations/{note.sequence}")]
 
 
 def name_tile(note: Note) -> Log:
-    tile = create_request(OBSERVED_HOST, "/v1/tile", struct.pack("<BBQQ", 1, 0, note.position // 64, 0))
-    return [create_request(OBSERVED_HOST, "/v1/mailbox", SNAPSHOT_BODY), tile]
+    """Return a request for the tile of `note`. The command's own requests tie it to a mailbox or a write."""
+    return [create_request(OBSERVED_HOST, "/v1/tile", struct.pack("<BBQQ", 1, 0, note.position // 64, 0))]
 
 
 def get_start_time_s(party: str, trial: TimingTrial) -> float:
@@ -34,6 +36,9 @@ def seed_leaks(trials: Trials) -> Iterator[tuple[str, Trials]]:
     for name, question, create_log in [
         ("pay names its previous payment to a bank", Question(BANKS, "second pay", "previous payment"), name_operation),
         ("a sync fetches the tile of a sent payment", Question(HOST, "sync", "sent payment"), name_tile),
+        ("a restore names a payment to a bank", Question(BANKS, "restore", "sent payments"), name_operation),
+        ("a restored wallet pays with a tile", Question(HOST, "restore, then pay", "previous payment"), name_tile),
+        ("pay after a killed pay fetches a tile", Question(HOST, "pay after a killed pay", "its payment"), name_tile),
     ]:
         rows = [(log + create_log(notes[0]), notes) for log, notes in trials.positions.get(question, [])]
         yield name, Trials(positions={question: rows})
@@ -47,3 +52,10 @@ def seed_leaks(trials: Trials) -> Iterator[tuple[str, Trials]]:
             for trial in trials.timing.get(Question(HOST, "second pay", "the payment"), [])
         ]
         yield name, Trials(timing={Question(party, "second pay", "the payment"): timing_trials})
+    question = Question(BANKS, "pay with absorptions", "the next operation")
+    timing_trials = [
+        trial._replace(payment=replace(trial.payment, anchor_time_ms=trial.source.state.time_ms + ROUND_TRIP_MS))
+        for trial in trials.timing.get(question, [])
+        if isinstance(trial.source, Payment)
+    ]
+    yield "a payment follows its absorption at once", Trials(timing={question: timing_trials})

@@ -13,7 +13,7 @@ OBSERVED_BANKS, OBSERVED_HOST = ("bank-1", "bank-2"), "host-1"
 COMMAND_OFFSET = 1 + 32 + 8 + 16
 OWNER_EVENTS = ("mailbox read", "snapshot", "snapshot read")
 MAX_NOTICE_WRITE_SIZE = 1_024
-COMMON_HOST_PATHS = {"/v1/context", "/v1/parameters", "/v1/freeze-changes", "/v1/freeze-shards"}
+COMMON_HOST_PATHS = {"/v1/context", "/v1/parameters", "/v1/freeze-changes", "/v1/freeze-shards", "/v1/public-notes"}
 TILE_NODE_COUNT = 64
 
 
@@ -25,6 +25,8 @@ class View:
     event_times_s: dict[str, float] = field(default_factory=dict)
     # The notes that each rule attributes to the wallet.
     candidates: dict[str, list[Bucket]] = field(default_factory=dict)
+    # The operations that the wallet has named by their sequence numbers.
+    sequences: set[int] = field(default_factory=set)
 
 
 def get_end_time_s(exchange: Exchange) -> float:
@@ -38,6 +40,7 @@ def create_bank_view(log: Log) -> View:
         if exchange.gateway in OBSERVED_BANKS:
             session = Session(exchange)
             view.event_times_s |= dict.fromkeys(session.events, get_end_time_s(exchange))
+            view.sequences |= session.sequences
             for rule, buckets in session.candidates.items():
                 view.candidates.setdefault(rule, []).extend(buckets)
     return view
@@ -53,7 +56,7 @@ def create_host_view(log: Log) -> View:
             view.event_times_s[OWNER_EVENTS[exchange.body[COMMAND_OFFSET]]] = get_end_time_s(exchange)
         elif exchange.path == "/v1/tile":
             level, index = struct.unpack_from("<xBQ", exchange.body)
-            size = TILE_NODE_COUNT * 16**level
+            size = TILE_NODE_COUNT * 256**level
             tiles.append(Bucket(0, 0, index * size, (index + 1) * size))
         else:
             raise ValueError(f"the observer cannot decode a request for {exchange.path}")

@@ -1,6 +1,6 @@
 # A bank that paid a request recognized the payee's sync
 
-Status: fixed. Mailboxes have replaced these reads, so what follows describes the wallet of 0.3.0. [Other requests](../open/wallet-requests-link-operations.md) of the new wallet link operations
+Status: fixed. Mailboxes have replaced these reads, so what follows describes the wallet of 0.3.0. [Other requests](wallet-requests-link-operations.md) of the new wallet link operations
 
 `tools/observer` paid one request in three windows, and picked out the payee's sync in 20 of 20 trials. The other windows of that connection then confirmed other payments of the payee.
 
@@ -52,4 +52,4 @@ A year has 9.2 million windows, or 48 TB. The figures are calculated from `measu
 | Ignore the banks' payments | A payee cannot tell who paid. |
 
 Retrieval with less than linear work needs either a download of the whole table beforehand, or tables that are precomputed and many times its size.
-`known_issue_restore_of_a_large_ledger_reads_every_window` shows the leak.
+That is now a [limit of the design](../../wallet-leaks.md#what-remains).

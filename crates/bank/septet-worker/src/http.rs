@@ -77,8 +77,6 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
     let get_proving_key = async |call: Call<E>, uri: Uri| call.finish_response(call.get_proving_key(uri.path()).await);
     let get_proving_key_part =
         async |call: Call<E>, uri: Uri| call.finish_response(call.get_proving_key_part(uri.path()).await);
-    let get_note_operation =
-        async |call: Call<E>, uri: Uri| call.finish_response(call.get_note_operation(uri.path()).await);
     let get_parameters = async |call: Call<E>, uri: Uri| call.finish_response(call.get_parameters(uri.path()).await);
     let get_status = async |call: Call<E>| {
         let response = call.finish_response(call.get_status(BINARY_MEDIA_TYPE, encode_response));
@@ -109,7 +107,6 @@ pub fn create_router<E: Environment>(worker: Arc<Worker<E>>, directory: &BankDir
         .route(endpoint::CHECKPOINT.path, get(get_checkpoint))
         .route(endpoint::PROVING_KEY.path, get(get_proving_key))
         .route(endpoint::PROVING_KEY_PART.path, get(get_proving_key_part))
-        .route(endpoint::NOTE_OPERATION.path, get(get_note_operation))
         .route(endpoint::GENESIS.path, create_document_route(&directory.genesis))
         .route(endpoint::OPENAPI.path, create_document_route(&septet_api::generate_openapi_document()))
         .fallback(async |call: Call<E>| call.finish_response(Err(ErrorCode::NotFound.into())))
@@ -218,17 +215,6 @@ impl<E: Environment> Call<E> {
 
     async fn answer_query<Q: WalletQuery>(&self, path: &str) -> Result<Vec<u8>, ApiError> {
         Ok(encode_response(&self.api.worker.answer_query(Q::from_path(path)?).await?))
-    }
-
-    async fn get_note_operation(&self, path: &str) -> Result<Response<Bytes>, ApiError> {
-        let (worker, position): (_, u64) =
-            (&self.api.worker, endpoint::NOTE_OPERATION.parse_parameter(path, "position")?);
-        let query = view::GetBucket { prefix: 0, prefix_bits: 0, positions: position..position.saturating_add(1) };
-        let operation = match worker.answer_query(query).await?.entries.pop() {
-            Some(entry) => worker.answer_query(view::GetWalletOperation(entry.reference.sequence)).await?,
-            None => None,
-        };
-        Ok(create_response(BINARY_MEDIA_TYPE, UNCACHEABLE, encode_response(&operation)))
     }
 
     async fn get_proving_key(&self, path: &str) -> Result<Response<Bytes>, ApiError> {

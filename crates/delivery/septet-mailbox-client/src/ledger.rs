@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt as _, future::try_join_all, stream::FuturesUnordered};
+use futures::{
+    StreamExt as _,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
 use rand::seq::SliceRandom as _;
 use septet_crypto::{AccountId, BankId, MAX_FAULTY_BANKS, NoteCommitment, PartialNoteTree};
-use septet_ledger::{CommitCertificate, CurrentCommittee, GatewayId, view::ProvingParameters};
+use septet_ledger::{CommitCertificate, CurrentCommittee, GatewayId, HostEntry, view::ProvingParameters};
 use septet_mailbox::{
-    Context, FreezeView, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters, GetTile, HostRequest,
-    MailboxError, NoteLocation, TILE_NODE_COUNT, Witness,
+    Context, FreezeView, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters, GetPublicNoteFilter, GetTile,
+    HostRequest, MailboxError, NoteLocation, PublicNoteFilter, TILE_NODE_COUNT, Witness,
 };
 use septet_oblivious::{Destination, RequestOptions, get_time_ms};
 use tokio::time::timeout;
@@ -25,6 +29,8 @@ const ANCHOR_WAIT: Duration = Duration::from_millis(2_200);
 const STRAGGLER_DELAY: Duration = Duration::from_millis(100);
 /// An idle ledger's checkpoint at an honest host is at most this old.
 const MAX_CONTEXT_AGE_MS: u64 = 2_500;
+/// A host gets this many hedge delays for a filter, as for a page of a mailbox.
+const FILTER_TIMEOUT_FACTOR: u32 = 12;
 /// The search for a note ends after this many tiles.
 const MAX_SEARCHED_TILES: usize = 16;
 
@@ -227,6 +233,22 @@ impl MailboxClient {
             }
         }
         Err(HostError::MissingNote)
+    }
+
+    /// Returns the unverified answers of the hosts of the address with `encryption_key`, without those that fail or stall.
+    ///
+    /// Those hosts already know when the account syncs, which the positions of `request` show.
+    pub async fn fetch_public_note_filters(
+        &self,
+        encryption_key: &[u8; 32],
+        request: &GetPublicNoteFilter,
+    ) -> Vec<PublicNoteFilter> {
+        let fetch_filter = |host: HostEntry| async move {
+            let factor = if self.is_suspected(&host.name) { 1 } else { FILTER_TIMEOUT_FACTOR };
+            timeout(self.get_hedge_delay() * factor, self.send_request(&host.name, request)).await.ok()?.ok()
+        };
+        let hosts = self.select_hosts(encryption_key).into_iter().flatten();
+        join_all(hosts.map(fetch_filter)).await.into_iter().flatten().collect()
     }
 
     /// Returns the shard of `account` under the freeze root of `context`. It sends nothing if `previous` has that root.

@@ -119,9 +119,10 @@ impl Host {
         let mut tasks = JoinSet::new();
         let router = routes::create_router(&self);
         tasks.spawn(async { Ok(server.serve(router).await) });
-        let [store_host, ledger_host] = [self.clone(), self.clone()];
+        let [store_host, ledger_host, index_host] = [(); 3].map(|()| self.clone());
         tasks.spawn(async move { store_host.mailboxes.run_store().await });
         tasks.spawn(async move { Ok(ledger_host.ledger.follow_banks().await) });
+        tasks.spawn(async move { Ok(index_host.ledger.follow_public_notes().await) });
         let key_file = config::get_gateway_key_file(&self.directory);
         tokio::select! {
             result = tasks.join_next() => result.expect("the set has tasks")?,

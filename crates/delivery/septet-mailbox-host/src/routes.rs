@@ -71,6 +71,7 @@ pub fn create_router(host: &Arc<Host>) -> Router {
         create_route(host, |host, request| async move { host.ledger.get_tile(request).await }),
         create_route(host, |host, request| async move { host.ledger.get_freeze_changes(request).await }),
         create_route(host, |host, request| async move { host.ledger.get_freeze_shards(request).await }),
+        create_route(host, |host, request| async move { host.ledger.get_public_note_filter(request).await }),
     ];
     let refuse_request =
         async || encode_refusal(&Refusal::new(RefusalCode::NotFound, "the host has no such path and method"));

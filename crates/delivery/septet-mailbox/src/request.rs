@@ -5,8 +5,8 @@ use septet_crypto::{DecodeError, FieldElement, FreezeExcerpt, FreezeUpdate, enco
 use septet_ledger::view::ProvingParameters;
 
 use crate::{
-    ContextResponse, Cursor, FORMAT_VERSION, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters, GetTile,
-    MailboxId, OwnerRequest, Page, SealedSnapshot,
+    ContextResponse, Cursor, FORMAT_VERSION, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters,
+    GetPublicNoteFilter, GetTile, MailboxId, OwnerRequest, Page, PublicNoteFilter, SealedSnapshot,
 };
 
 /// The longest wait of a read. A relay gives up after 18 s.
@@ -88,4 +88,5 @@ define_requests! {
     GetTile = "/v1/tile" -> Vec<FieldElement>;
     GetFreezeChanges = "/v1/freeze-changes" -> FreezeUpdate;
     GetFreezeShards = "/v1/freeze-shards" -> FreezeExcerpt;
+    GetPublicNoteFilter = "/v1/public-notes" -> PublicNoteFilter;
 }

@@ -237,12 +237,6 @@ impl ApiClient {
         decode_response(200, &self.fetch_body(&endpoint::PAYMENTS, &path, body, Some(route_index), |_, _| {}).await?)
     }
 
-    /// Returns the bank's unverified operation with the leaf at `position`.
-    pub async fn get_note_operation(&self, position: u64) -> Result<Option<CommittedOperation>, ClientError> {
-        let path = format!("{}{position}", endpoint::NOTE_OPERATION.get_prefix());
-        self.call_endpoint(&endpoint::NOTE_OPERATION, &path, None).await
-    }
-
     /// Returns the size of the proving key with `hash`, and up to `size` of its bytes from `offset` on, all unverified.
     pub async fn get_proving_key_part(
         &self,

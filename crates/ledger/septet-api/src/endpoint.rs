@@ -78,8 +78,6 @@ define_endpoints! {
         "`NullifierStatus`: the payment that spent the nullifier, with its certificate, if there is one.";
     OPERATION = "get_operation", "/v1/operations/{sequence}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`Option<CommittedOperation>`: the payment, registration or deposit with this sequence number.";
-    NOTE_OPERATION = "get_note_operation", "/v1/note-operations/{position}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
-        "`Option<CommittedOperation>`: the operation that created the leaf at this position of the note tree.";
     STATUS = "get_status", "/v1/status", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,
         "`LedgerStatus`: the newest certified checkpoint and the public parameters.";
     PARAMETERS = "get_parameters", "/v1/parameters/{hash}", BINARY_MEDIA_TYPE, MAX_RESPONSE_BYTES,

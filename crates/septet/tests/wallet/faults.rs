@@ -233,6 +233,7 @@ async fn answers_or_refuses_any_read() {
         let table = match index % 6 {
             0 => Table::Keys(bucket),
             1 => Table::Notes { bucket, note_count: draw_value() },
+            2 if rand::random() => Table::Operations { positions },
             2 => Table::Outputs { positions },
             3 => Table::Change {
                 sequence: Sequence(rand::random_range(0..300)),

@@ -83,6 +83,8 @@ pub enum HostBehavior {
     Fail,
     /// Reports an empty success without forwarding, as a host does that loses a message.
     Discard,
+    /// Answers with this body, without forwarding.
+    Respond(Vec<u8>),
     /// Neither forwards nor answers.
     DropRequest,
 }
@@ -175,6 +177,7 @@ impl Gateways {
                 }
                 HostBehavior::Fail => (StatusCode::SERVICE_UNAVAILABLE, Bytes::new()),
                 HostBehavior::Discard => (StatusCode::OK, encode_response(&()).into()),
+                HostBehavior::Respond(body) => (StatusCode::OK, body.into()),
                 HostBehavior::DropRequest => std::future::pending().await,
             };
             gateways.host_requests.lock().push(HostRequest { response_size: body.len(), ..request.clone() });

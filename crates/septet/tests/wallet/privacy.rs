@@ -1,16 +1,19 @@
 //! What banks can record.
 
-use crate::common::TIMEOUT;
-use crate::gateway::{Behavior, Exchange, get_account_body};
+use crate::common::{TIMEOUT, wait_until};
+use crate::gateway::{Behavior, Exchange, HostBehavior, get_account_body};
 use crate::network::Network;
 use crate::proxy::{Usernames, relay_connection};
-use crate::sessions::create_withdrawal;
+use crate::sessions::{WITHDRAW, create_withdrawal, is_window};
 use crate::user::User;
+use futures::future::join_all;
+use septet_account::{Answer, Keys, Request};
 use septet_api::endpoint::PROVING_KEY_PART;
 use septet_api::reads::{ContextContent, ContextRead, Share, Table};
 use septet_crypto::{AccountId, BankId, encode};
-use septet_ledger::{AccountBody, AccountKind, ProvenOperation};
-use septet_wallet::{Options, generate_mnemonic_for_bank};
+use septet_ledger::{AccountBody, AccountKind, ProvenOperation, Sequence};
+use septet_mailbox::{GetPublicNoteFilter, GetTile, HostRequest as _};
+use septet_wallet::{ConnectionSettings, Options, SharedNetwork, generate_mnemonic_for_bank};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cell::Cell, fs, path::Path};
 use tokio::net::TcpListener;
@@ -127,17 +130,42 @@ async fn assert_equal_requests(users: &[User], command: impl AsyncFn(usize, &Use
     requests.pop_first().unwrap()
 }
 
-/// Checks that a withdrawal of `amount` reads no note and no key at the banks.
+/// Returns the number of requests for a tile of 32 operations since the last call.
+fn count_leaf_tiles(user: &User) -> usize {
+    let tiles = user.gateways.take_host_requests().into_iter().filter(|request| request.path == GetTile::PATH);
+    tiles.filter(|request| GetTile::from_bytes(&request.body).unwrap().level == 0).count()
+}
+
+/// Runs `payment`, and checks that hosts get no request for a tile of 32 operations before its submission.
+async fn check_tiles(user: &User, payment: impl Future) {
+    let (sender, mut submissions) = tokio::sync::mpsc::unbounded_channel();
+    user.gateways.set_policy(move |exchange| {
+        let (release_sender, receiver) = tokio::sync::oneshot::channel::<()>();
+        if exchange.is_submission() {
+            sender.send(release_sender).ok();
+        }
+        Behavior::ForwardAfter(receiver)
+    });
+    count_leaf_tiles(user);
+    let count_tiles = async move {
+        let _release_sender = submissions.recv().await;
+        count_leaf_tiles(user)
+    };
+    assert_eq!(tokio::join!(count_tiles, payment).0, 0, "a host learns the tile of the state or of the note");
+}
+
+/// Checks that a withdrawal of `amount` looks up no key at the banks, and names no less than a window to any server.
 async fn check_withdrawals(network: &Network, users: &[User], amount: u64) {
     for user in users {
         user.gateways.take_exchanges();
         let wallet = user.open_with_options(network.create_options(Options::default()).await);
-        wallet.pay(create_withdrawal(amount)).await.unwrap();
-        let requests = take_visible_requests(user);
-        assert!(
-            requests.iter().all(|request| !request.contains("Notes") && !request.contains("Directory")),
-            "{requests:#?}"
-        );
+        check_tiles(user, async { wallet.pay(create_withdrawal(amount)).await.unwrap() }).await;
+        let is_lookup = |table: &Table| match table {
+            Table::Notes { .. } => !is_window(table),
+            _ => matches!(table, Table::Keys(_) | Table::Directory(_) | Table::Operations { .. }),
+        };
+        let tables = Vec::from_iter(user.gateways.take_exchanges().iter().flat_map(Exchange::list_tables));
+        assert!(!tables.iter().any(is_lookup), "{tables:#?}");
     }
 }
 
@@ -169,14 +197,82 @@ async fn sends_the_same_requests_for_every_account() {
 
 /// A bank that sees the request for an opening, which names its account, can attribute the requests that follow it.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the restore names an operation")]
-async fn known_issue_restore_sends_only_private_reads() {
+async fn restores_and_pays_without_naming_an_operation() {
     let network = Network::start().await;
     let user = User::create(&network, 1_000).await;
+    user.run_command(&WITHDRAW).await;
+    network.commit_outputs(&[None; 300]).await;
+    network.wait_for_anchor().await;
     user.gateways.take_exchanges();
-    assert_eq!(user.restore_from_seed().await["balance"]["available"], "10.00");
+    count_leaf_tiles(&user);
+    assert_eq!(user.restore_from_seed().await["balance"]["available"], "9.00");
     let requests = take_visible_requests(&user);
-    assert!(requests.iter().all(|request| request.starts_with("ReadRequest")), "the restore names an operation");
+    let is_private = |request: &String| request.starts_with("ReadRequest") && !request.contains("Change { sequence");
+    assert!(requests.iter().all(is_private), "the restore names an operation: {requests:#?}");
+    assert_eq!(count_leaf_tiles(&user), 0);
+    check_withdrawals(&network, std::slice::from_ref(&user), 900).await;
+}
+
+/// A snapshot, or a receipt of an earlier committee, gives only a sequence number. Entries have no, one or two outputs.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn finds_the_last_output_of_each_entry_without_its_receipt() {
+    let network = Network::start_with_notes(1_001).await;
+    for account_count in [1, 6, 0] {
+        network.register_other_accounts(account_count).await;
+        network.commit_outputs(&[None; 5]).await;
+    }
+    network.wait_for_anchor().await;
+    let checkpoint = network.get_checkpoint().await;
+    let settings = ConnectionSettings { timeout_seconds: TIMEOUT.as_secs() as u32, ..Default::default() };
+    let shared = SharedNetwork::new(network.devnet.network.clone().into(), settings).unwrap();
+    let entries = shared.create_bank_session().fetch_outputs(0..checkpoint.note_count).await.unwrap();
+    let wallet = septet_wallet_network::Network::new(shared.clone(), Keys::derive(&[1; 64], BankId::ALL[0]).into(), []);
+    let first_sequence = entries[0].reference.sequence.0;
+    let check_sequence = async |sequence: Sequence| {
+        let request = Request::LocateOutput { sequence, receipt: Vec::new(), excluded_positions: Vec::new() };
+        let actual = match wallet.answer_request(request).await.unwrap() {
+            Answer::Output(delivery) => Some(delivery.position),
+            _ => None,
+        };
+        let expected = entries.iter().rfind(|entry| entry.reference.sequence == sequence).map(|entry| entry.position);
+        assert_eq!(actual, expected, "entry {sequence}");
+    };
+    join_all((first_sequence - 1..checkpoint.entry_count).chain([u64::MAX]).map(Sequence).map(check_sequence)).await;
+    assert_eq!(shared.get_statistics().sum_traffic("bank/operations").request_count, 0);
+}
+
+/// The deposit names only the account, so no console delivers a receipt.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn searches_for_deposits_at_the_banks_only_if_a_host_has_seen_one() {
+    let network = Network::start().await;
+    let user = User::create(&network, 1_000).await;
+    let sync_later = async || {
+        network.commit_outputs(&[None; 2_100]).await;
+        network.wait_for_anchor().await;
+        user.gateways.take_exchanges();
+        let balance = user.sync_balance().await;
+        let mut tables = user.gateways.take_exchanges().into_iter().flat_map(|exchange| exchange.list_tables());
+        (balance, tables.any(|table| matches!(table, Table::Keys(_))))
+    };
+    network.register_other_accounts(3).await;
+    // A wallet asks the banks if both hosts stall.
+    wait_until("a sync makes no search", async || sync_later().await == ("10.00".into(), false)).await;
+
+    network.make_deposit(user.get_address().account_id, 500).await;
+    let set_hosts = |create_behavior: fn() -> HostBehavior| {
+        user.gateways.set_host_policy(move |request| match (&*request.path, &*request.host_name) {
+            (GetPublicNoteFilter::PATH, "host-1") => {
+                HostBehavior::Respond(GetPublicNoteFilter::encode_response(&[].into_iter().collect()))
+            }
+            (GetPublicNoteFilter::PATH, _) => create_behavior(),
+            _ => HostBehavior::Forward,
+        });
+    };
+    // The liar's word alone must not end the search for good.
+    set_hosts(|| HostBehavior::Fail);
+    sync_later().await;
+    set_hosts(|| HostBehavior::Forward);
+    wait_until("a sync finds the deposit", async || user.sync_balance().await == "15.00").await;
 }
 
 /// The wallets receive in different tiles of one window, and pay at different times.
@@ -227,7 +323,7 @@ async fn takes_the_anchor_of_a_first_payment_after_its_download() {
         drop(downloads);
         network.get_checkpoint().await.anchor
     };
-    let (anchor, _) = tokio::join!(delay_download, user.run_command(&crate::sessions::WITHDRAW));
+    let (anchor, _) = tokio::join!(delay_download, user.run_command(&WITHDRAW));
     assert_eq!(
         user.gateways.take_bodies().pop().unwrap().header.anchor,
         anchor.root,
@@ -235,27 +331,21 @@ async fn takes_the_anchor_of_a_first_payment_after_its_download() {
     );
 }
 
-/// Only the last assertion is expected to fail.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "the sync reads the first page again")]
-async fn known_issue_restore_continues_at_the_next_page_of_public_notes() {
+async fn continues_a_restore_at_the_next_page_of_public_notes() {
     let network = Network::start().await;
     let user = User::create(&network, 1_000).await;
     network.register_other_accounts(1_100).await;
     network.make_deposit(user.get_address().account_id, 500).await;
     network.wait_for_anchor().await;
 
-    // The first page outlasts the wallet's save interval, and the restore is interrupted at the second.
+    // The restore is interrupted at the second page.
     user.delete_wallet().await;
     let get_page_start = |exchange: &Exchange| match exchange.list_tables().pop()? {
         Table::Notes { bucket, .. } if bucket.prefix_bits > 0 => Some(bucket.positions.start),
         _ => None,
     };
-    let mut first_page_delay = Some(std::time::Duration::from_secs(1));
-    let is_second_page = move |exchange: &Exchange| {
-        std::thread::sleep(first_page_delay.take_if(|_| get_page_start(exchange).is_some()).unwrap_or_default());
-        get_page_start(exchange).is_some_and(|start| start > 0)
-    };
+    let is_second_page = move |exchange: &Exchange| get_page_start(exchange).is_some_and(|start| start > 0);
     assert!(user.interrupt_command(&["restore", "--seed-file", "seed.txt"], is_second_page).await);
     user.gateways.take_exchanges();
     assert_eq!(user.sync_balance().await, "15.00");

@@ -78,8 +78,10 @@ async fn pays_without_reads_at_banks_and_despite_each_failure() {
         let statistics = payer.get_shared_network().get_statistics();
         statistics.sum_traffic("bank/").request_count - statistics.sum_traffic("bank/payments").request_count
     };
+    // On this quiet ledger, the payee's opening can have added nodes to the lowest part of the payer's path.
+    payer.pay(create_instruction(&payee, "payment 0")).await.unwrap();
     let initial_count = count_reads();
-    for index in 0..5 {
+    for index in 1..5 {
         payer.pay(create_instruction(&payee, &format!("payment {index}"))).await.unwrap();
     }
     assert!(payer.wait_for_deliveries(TIMEOUT).await);

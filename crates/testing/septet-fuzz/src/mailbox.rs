@@ -7,8 +7,8 @@ use rand_chacha::ChaCha8Rng;
 use septet_crypto::{FreezeExcerpt, FreezeUpdate, NoteCommitment, encode};
 use septet_ledger::{CommitteeChain, CurrentCommittee};
 use septet_mailbox::{
-    ContextResponse, Cursor, FreezeView, GetFreezeShards, GetTile, Message, NOTICE_SIZE, NoteLocation, OwnerRequest,
-    OwnerResponse, Page, Refusal, RefusalCode, SealedMessage, WriteMessage,
+    ContextResponse, Cursor, FreezeView, GetFreezeShards, GetPublicNoteFilter, GetTile, Message, NOTICE_SIZE,
+    NoteLocation, OwnerRequest, OwnerResponse, Page, Refusal, RefusalCode, SealedMessage, WriteMessage,
 };
 
 use crate::{
@@ -25,6 +25,9 @@ pub const DECODERS: &[Decoder] = &[
     Decoder { name: "mailbox_message", check_input: check_message, generate_input: generate_message },
     Decoder { check_input: check_context, ..describe_type::<ContextResponse>("mailbox_context") },
     Decoder { name: "mailbox_tile", check_input: check_tile, generate_input: generate_tile },
+    Decoder { check_input: check_filter_request, ..describe_type::<GetPublicNoteFilter>("mailbox_filter_request") },
+    describe_type::<septet_mailbox::PublicNoteFilter>("mailbox_filter"),
+    describe_type::<septet_ledger::view::PositionedOperation>("positioned_operation"),
     Decoder { name: "mailbox_freeze_data", check_input: check_freeze_data, generate_input: generate_freeze_data },
     Decoder {
         name: "mailbox_refusal",
@@ -73,6 +76,12 @@ fn check_context(input: &[u8]) -> bool {
 fn check_tile(input: &[u8]) -> bool {
     let Some(tile) = decode_canonical::<GetTile>(input) else { return false };
     assert!(tile.list_nodes().is_none_or(|nodes| nodes.len() <= 118));
+    true
+}
+
+fn check_filter_request(input: &[u8]) -> bool {
+    let Some(request) = decode_canonical::<GetPublicNoteFilter>(input) else { return false };
+    assert!(request.list_prefixes().is_none_or(|prefixes| prefixes.end <= 1 << septet_mailbox::MAX_COHORT_BITS));
     true
 }
 

@@ -36,7 +36,9 @@ pub(crate) fn start_attempt(
     positions.iter().for_each(|&position| account.notes.reserve_note(position));
     payment.inspect(|&id| account.payments.reserve_payment(id));
     let chain = &mut account.chains[subaccount];
-    let event_time_ms = account.progress.access_time_ms.max(chain.head.map_or(0, |head| head.settlement_time_ms));
+    let get_time_ms =
+        |head: Head| if action == Action::Gather { head.gathering_start_ms } else { head.settlement_time_ms };
+    let event_time_ms = account.progress.access_time_ms.max(chain.head.map_or(0, get_time_ms));
     let max_delay_ms = if positions.len() > 1 { 0 } else { account.settings.max_delay_ms };
     let phase = Phase::Waiting { due_time_ms: event_time_ms.min(step.time_ms) + step.generate_number(max_delay_ms) };
     chain.attempt = Some(Attempt { action, payment, positions, submissions: None, phase, failure_count: 0 });

@@ -17,8 +17,10 @@ pub(crate) struct Head {
     /// The operation that has created the state, and the time of its block.
     pub sequence: Sequence,
     pub time_ms: u64,
-    /// When the wallet learned of the last state that no [`Action::Gather`] has created, by its own clock.
+    /// When the wallet learned of the state, by its own clock.
     pub settlement_time_ms: u64,
+    /// The same for the last state that no [`Action::Gather`] has created.
+    pub gathering_start_ms: u64,
 }
 
 /// What the next proof of an attempt does besides absorbing its notes.
@@ -26,7 +28,8 @@ pub(crate) struct Head {
 pub(crate) enum Action {
     Open,
     Absorb,
-    /// Absorbs unexposed notes for a waiting payment. Banks learn nothing from linking the two, so no delay separates them.
+    /// Absorbs unexposed notes for a waiting payment. Like a sweep, a run of these shows only that someone has
+    /// combined notes, so a delay precedes and follows the run, and none is within it.
     Gather,
     Pay,
     Move(Amount),

@@ -20,7 +20,7 @@ pub enum CommittedBody {
     FirstCircuit([Nullifier; 2]),
 }
 
-/// An operation whose commit certificate and position the driver has verified.
+/// An operation whose commit and position the driver has verified.
 #[derive(Clone, Debug)]
 pub struct CommittedOperation {
     /// The operation's index in the ledger.
@@ -32,6 +32,7 @@ pub struct CommittedOperation {
     /// The operation.
     pub body: CommittedBody,
     /// What the payee needs to verify the commit. The core stores it unread until the receipt is delivered.
+    /// It can be empty in an answer to [`crate::Request::FindStates`].
     pub receipt: Vec<u8>,
 }
 

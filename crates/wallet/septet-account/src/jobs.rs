@@ -69,7 +69,7 @@ impl Job {
 
     fn to_request(&self) -> Request {
         match self.clone() {
-            Self::StoreReceipt { payee, receipt, .. } => Request::StoreReceipt { payee, receipt },
+            Self::StoreReceipt { sequence, payee, receipt, .. } => Request::StoreReceipt { sequence, payee, receipt },
             Self::ReadOutput(position) => Request::ReadOutput(position),
             Self::LocateOutput { sequence, receipt, excluded_positions, .. } => {
                 Request::LocateOutput { sequence, receipt, excluded_positions }

@@ -105,8 +105,9 @@ pub enum Request {
     StoreNotice(Box<Notice>),
     /// Asks for [`Answer::Committed`] or [`Answer::Rejected`].
     Submit(OperationBody, Proof),
-    /// Stores a [`CommittedOperation::receipt`] at the hosts of `payee`, and asks for [`Answer::Stored`].
-    StoreReceipt { payee: Address, receipt: Vec<u8> },
+    /// Stores a [`CommittedOperation::receipt`] at the hosts of `payee`, and asks for [`Answer::Stored`]. If `receipt` is
+    /// empty, the driver fetches that of the operation at `sequence`.
+    StoreReceipt { sequence: Sequence, payee: Address, receipt: Vec<u8> },
     /// Asks for the [`Answer::Operations`] that spent these nullifiers, which the wallet has submitted before.
     FindSubmitted(Vec<Nullifier>),
     /// The same for state nullifiers that no bank may have seen. The driver must use private reads.

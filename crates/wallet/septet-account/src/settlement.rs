@@ -40,8 +40,9 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
     let is_attributable = submissions.is_some_and(|submissions| submissions.is_attributable) && payment.is_none();
     let is_gathering =
         is_own && !is_attributable && chain.attempt.as_ref().is_some_and(|attempt| attempt.action == Action::Gather);
-    let settlement_time_ms =
-        if is_gathering { previous_head.map_or(0, |head| head.settlement_time_ms) } else { step.time_ms };
+    let settlement_time_ms = step.time_ms;
+    let gathering_start_ms =
+        previous_head.filter(|_| is_gathering).map_or(step.time_ms, |head| head.gathering_start_ms);
     let CommittedOperation { sequence, time_ms, position, .. } = *operation;
     if !is_next || !(is_own || is_scan) {
         scan::mark_behind(account);
@@ -49,7 +50,8 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
 
     account.progress.is_parallel |= is_parallel;
     if is_next {
-        account.chains[state.subaccount].head = Some(Head { state, position, sequence, time_ms, settlement_time_ms });
+        account.chains[state.subaccount].head =
+            Some(Head { state, position, sequence, time_ms, settlement_time_ms, gathering_start_ms });
         if !is_own {
             revocation::record_copy(account);
         }

@@ -7,6 +7,7 @@ use futures::{StreamExt as _, stream};
 use rand::SeedableRng as _;
 use rand_chacha::ChaCha20Rng;
 use septet_crypto::{Address, Digest, Nullifier, decode, hash_value};
+use septet_ledger::Sequence;
 use septet_mailbox::{Message, Notice, Receipt};
 use septet_mailbox_client::Delivery;
 use septet_oblivious::get_time_ms;
@@ -120,8 +121,11 @@ impl Network {
     }
 
     /// Succeeds once one host has the receipt. [`Self::retry_deliveries`] takes it to the other.
-    pub(crate) async fn store_receipt(&self, payee: &Address, receipt: &[u8]) -> Result<()> {
-        let receipt: Receipt = decode(receipt).map_err(NetworkError::from_invalid_input)?;
+    pub(crate) async fn store_receipt(&self, sequence: Sequence, payee: &Address, receipt: &[u8]) -> Result<()> {
+        let receipt = match receipt {
+            [] => self.fetch_receipt(sequence).await?,
+            bytes => decode(bytes).map_err(NetworkError::from_invalid_input)?,
+        };
         let (hosts, hash) = (self.shared.get_hosts()?, hash_receipt(payee, &receipt));
         let early_delivery = self.state.outbox.lock().take_early_delivery(&hash);
         let mut delivery = early_delivery.map_or_else(|| self.prepare_receipt(payee, &receipt, &hash), Ok)?;

@@ -1,6 +1,7 @@
 //! The newest anchor and the parameters, from the hosts or else from the banks.
 
 use crate::reads::{ContextQuery, is_busy};
+use crate::witness::SUBTREE_SIZE;
 use crate::{NetworkError, Result, SharedNetwork, is_outdated, reject_response};
 use parking_lot::Mutex;
 use septet_account::Ledger;
@@ -22,6 +23,8 @@ use tokio::time::{Instant, timeout, timeout_at};
 const FALLBACK_DELAY_FACTOR: u32 = 10;
 /// The same, while every host is suspected.
 const SUSPECTED_FALLBACK_DELAY_FACTOR: u32 = 2;
+/// A wallet waits for a subtree if the ledger fills one in this time, which takes 256 operations a second.
+const MAX_SUBTREE_INTERVAL_MS: u64 = 500;
 
 pub(crate) struct Parameters {
     pub hash: Digest,
@@ -33,7 +36,8 @@ struct NewestCheckpoint {
     signers: Vec<BankId>,
     /// The time and the note count of an earlier checkpoint, from which the rate of notes is measured.
     sample: (u64, u64),
-    is_ledger_busy: bool,
+    /// The number of notes, and the milliseconds, between the last two samples.
+    growth: (u64, u64),
 }
 
 #[derive(Default)]
@@ -48,28 +52,37 @@ impl LedgerData {
     /// `certified` must be verified.
     pub fn record_checkpoint(&self, certified: &CertifiedCheckpoint) {
         let (checkpoint, newest) = (certified.checkpoint, &mut *self.newest.lock());
-        let (mut sample, mut is_ledger_busy) = ((checkpoint.time_ms, checkpoint.note_count), false);
+        let (mut sample, mut growth) = ((checkpoint.time_ms, checkpoint.note_count), (0, MIN_ANCHOR_INTERVAL_MS));
         match newest {
             Some(newest) if newest.checkpoint.time_ms >= checkpoint.time_ms => return,
-            Some(newest) if sample.0 - newest.sample.0 < MIN_ANCHOR_INTERVAL_MS => {
-                (sample, is_ledger_busy) = (newest.sample, newest.is_ledger_busy);
-            }
             Some(newest) => {
-                is_ledger_busy = is_busy(sample.1.saturating_sub(newest.sample.1), sample.0 - newest.sample.0)
+                growth = (sample.1.saturating_sub(newest.sample.1), sample.0 - newest.sample.0);
+                // A few notes in a short time can be the wallet's own.
+                if growth.1 < if growth.0 < SUBTREE_SIZE { MAX_SUBTREE_INTERVAL_MS } else { MIN_ANCHOR_INTERVAL_MS } {
+                    (sample, growth) = (newest.sample, newest.growth);
+                }
             }
             None => {}
         }
         let signers = certified.signatures.0.keys().copied().collect();
-        *newest = Some(NewestCheckpoint { checkpoint, signers, sample, is_ledger_busy });
+        *newest = Some(NewestCheckpoint { checkpoint, signers, sample, growth });
     }
 
     pub fn list_signers(&self) -> Vec<BankId> {
         self.newest.lock().as_ref().map(|newest| newest.signers.clone()).unwrap_or_default()
     }
 
-    /// Returns whether the ledger fills the subtree of a new note within about a second.
+    /// Returns whether the ledger has over 730 operations a second.
     pub fn is_ledger_busy(&self) -> bool {
-        self.newest.lock().as_ref().is_some_and(|newest| newest.is_ledger_busy)
+        self.newest.lock().as_ref().is_some_and(|newest| is_busy(newest.growth.0, newest.growth.1))
+    }
+
+    /// Returns whether the ledger has filled the subtree that has note `note_count - 1`, or is about to.
+    pub fn fills_subtree(&self, note_count: u64) -> bool {
+        self.newest.lock().as_ref().is_some_and(|NewestCheckpoint { checkpoint, growth, .. }| {
+            let is_fast = growth.0 * MAX_SUBTREE_INTERVAL_MS >= SUBTREE_SIZE * growth.1;
+            is_fast || checkpoint.anchor.note_count >= note_count.next_multiple_of(SUBTREE_SIZE)
+        })
     }
 
     pub fn get_parameters(&self) -> Option<Arc<Parameters>> {

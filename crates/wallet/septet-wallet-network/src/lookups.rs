@@ -1,26 +1,24 @@
 //! Finds states, outputs and the payments of requests at the banks, by private reads.
 
-use crate::operations::{convert_operation, create_located_receipt};
+use crate::operations::convert_body;
 use crate::reads::{ContextQuery, KeyMatch, LookupKey, round_start, select_cover_start};
 use crate::records::Key;
 use crate::witness::{MAX_READ_CONTEXT_AGE, NoteCount};
 use crate::{Banks, Mail, Network, NetworkError, Result, is_outdated};
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::{StreamExt as _, TryStreamExt as _, stream};
+use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rayon::prelude::*;
-use septet_account::{Answer, Delivery, Input, RequestTag};
+use septet_account::{Answer, CommittedOperation, Delivery, Input, RequestTag};
 use septet_api::reads::{MAX_TABLES, PathRow, get_window};
 use septet_crypto::{Nullifier, PartialNoteTree};
-use septet_ledger::view::{BucketEntry, CommittedOperation, NullifierPrefix};
-use septet_ledger::{Anchor, Height};
+use septet_ledger::view::{BucketEntry, NullifierPrefix, PositionedOperation};
+use septet_ledger::{Anchor, Height, Sequence};
 use std::collections::{BTreeMap, BTreeSet};
 use tokio::sync::oneshot;
 
 /// The wallet remembers the search of this many unspent nullifiers. A scan of all chains has 64.
 const MAX_UNSPENT_NULLIFIERS: usize = 256;
-/// A relay lets one client have 512 requests in flight.
-const MAX_CONCURRENT_OPERATIONS: usize = 32;
 
 /// The end of the ledger as three banks know it.
 pub(crate) struct Horizon {
@@ -55,10 +53,6 @@ pub(crate) struct OutputQueue {
 
 pub(crate) fn convert_entry(&BucketEntry { position, reference, time_ms, output }: &BucketEntry) -> Delivery {
     Delivery { reference, time_ms, position, output }
-}
-
-fn get_first_nullifier(committed: &CommittedOperation) -> Option<Nullifier> {
-    committed.operation.to_proven_body().map(|body| body.get_first_nullifier())
 }
 
 impl Network {
@@ -130,49 +124,25 @@ impl Network {
         Ok((matches, horizon))
     }
 
-    /// Returns the operation at `position`, if it has one of `nullifiers`. Each request goes to another random bank.
-    ///
-    /// `is_unique` tells that no other operation has the prefix, so that one with the nullifier cannot be elsewhere.
-    async fn fetch_state_operation(
-        &self,
-        position: u64,
-        is_unique: bool,
-        nullifiers: &[Nullifier],
-        prefix: NullifierPrefix,
-    ) -> Result<Option<(CommittedOperation, u64)>> {
-        let is_expected = |committed: &CommittedOperation| {
-            get_first_nullifier(committed)
-                .is_some_and(|nullifier| NullifierPrefix::from(&nullifier) == prefix && nullifiers.contains(&nullifier))
-        };
-        let banks = self.shared.create_bank_session();
-        if is_unique && let Some(committed) = Some(banks.fetch_claimed_operation(position).await?).filter(is_expected) {
-            return Ok(Some((committed, position)));
-        }
-        let Some(entry) = banks.fetch_outputs(position..position + 1).await?.pop() else { return Ok(None) };
-        let committed = banks.find_operation(entry.reference.sequence).await?;
-        let committed =
-            committed.ok_or_else(|| NetworkError::from_unavailable("the banks withhold a listed operation"))?;
-        Ok(is_expected(&committed).then_some((committed, position)))
-    }
-
-    /// No bank learns an unspent nullifier. One bank sees each request for an operation that the lookup has found.
+    /// No bank learns a nullifier or a position. The operations have no certificates, since three banks agree on them.
     pub(crate) async fn find_states(&self, nullifiers: &[Nullifier]) -> Result<Answer> {
         let start = self.lock_records().get_value(&Key::ScannedStates);
         let (matches, horizon) = self.look_up_nullifiers(nullifiers, start).await?;
         let earlier_end = self.lock_records().get_value(&Key::StateHorizon).unwrap_or(u64::MAX);
         self.lock_records().set_value(Key::StateHorizon, &horizon.anchor.note_count.min(earlier_end));
-        let mut operations = Vec::new();
+        let (mut operations, note_count) = (Vec::new(), horizon.anchor.note_count);
         if !matches.is_empty() {
-            let note_count = NoteCount::Secret(horizon.anchor.note_count);
-            let parameters =
-                self.shared.fetch_parameters(&self.wait_for_context(note_count, MAX_READ_CONTEXT_AGE).await?).await?;
-            let fetch_operation = |found: KeyMatch| {
-                let is_unique = matches.iter().filter(|other| other.key == found.key).count() == 1;
-                self.fetch_state_operation(found.position, is_unique, nullifiers, found.nullifier_prefix)
-            };
-            let requests = stream::iter(matches.clone()).map(fetch_operation).buffered(MAX_CONCURRENT_OPERATIONS);
-            for (committed, position) in requests.try_collect::<Vec<_>>().await?.into_iter().flatten() {
-                operations.push(convert_operation(create_located_receipt(committed, position), position, &parameters)?);
+            let context = self.wait_for_context(NoteCount::Secret(note_count), MAX_READ_CONTEXT_AGE).await?;
+            let parameters = self.shared.fetch_parameters(&context).await?;
+            let positions = Vec::from_iter(BTreeSet::from_iter(matches.iter().map(|found| found.position)));
+            for found in self.shared.create_bank_session().fetch_operations(&positions, note_count).await? {
+                // Another operation can have the same prefix.
+                if found.operation.to_proven_body().is_some_and(|body| nullifiers.contains(&body.get_first_nullifier()))
+                {
+                    let PositionedOperation { position, sequence, time_ms, operation } = found;
+                    let (body, receipt) = (convert_body(&operation, &parameters)?, Vec::new());
+                    operations.push(CommittedOperation { sequence, time_ms, position, body, receipt });
+                }
             }
         }
         Ok(Answer::Operations { operations, time_ms: horizon.time_ms })
@@ -244,6 +214,40 @@ impl Network {
                 return result;
             }
         }
+    }
+
+    /// Returns the last output of the entry at `sequence`, or `None` if it has none. Banks see only a few covers.
+    pub(crate) async fn find_last_output(&self, sequence: Sequence) -> Result<Option<Delivery>> {
+        let horizon = self.fetch_horizon(&self.shared.create_bank_session()).await?;
+        // The search ends at the first position of a later entry, and `last` is the output before `positions`.
+        let (mut positions, mut last) = (0..horizon.anchor.note_count, None);
+        let mut estimate = positions.end.saturating_sub(2);
+        while !positions.is_empty() {
+            let start = if positions.contains(&estimate) { estimate } else { positions.start.midpoint(positions.end) };
+            let probes = start..positions.end.min(start + 2);
+            let outputs = try_join_all(probes.clone().map(|position| self.read_output(position))).await?;
+            for (position, output) in probes.zip(outputs) {
+                // The notes of a test network's base state have no entry, and precede all others.
+                if output.is_none_or(|output| output.reference.sequence <= sequence) {
+                    (positions.start, last) = (position + 1, output);
+                } else {
+                    positions.end = positions.end.min(position);
+                }
+                // Nearly every entry has two leaves.
+                let extrapolate = |output: Delivery| {
+                    sequence
+                        .0
+                        .saturating_mul(2)
+                        .saturating_add(position)
+                        .saturating_sub(2 * output.reference.sequence.0)
+                };
+                estimate = output.map_or(u64::MAX, extrapolate);
+            }
+            if last.is_some_and(|last| last.reference.sequence == sequence) {
+                estimate = positions.start;
+            }
+        }
+        Ok(last.filter(|last| last.reference.sequence == sequence))
     }
 
     /// Finds the payments of the requests with `tags` that no accepted call has found.

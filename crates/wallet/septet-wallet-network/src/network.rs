@@ -3,6 +3,7 @@
 use crate::delivery::Outbox;
 use crate::lookups::OutputQueue;
 use crate::mail::PageRuns;
+use crate::public_notes::PublicSearch;
 use crate::records::{Key, Records};
 use crate::shared::SavedVersions;
 use crate::witness::ContextCache;
@@ -26,6 +27,7 @@ pub(crate) struct WalletState {
     pub outbox: Mutex<Outbox>,
     pub output_queue: OutputQueue,
     pub page_runs: Mutex<PageRuns>,
+    pub public_search: Mutex<Option<Box<PublicSearch>>>,
 }
 
 /// The network as one account uses it. Clones share everything, and an idle one holds no task, timer or socket.
@@ -57,6 +59,7 @@ impl Network {
             outbox: Mutex::default(),
             output_queue: OutputQueue::default(),
             page_runs: Mutex::default(),
+            public_search: Mutex::default(),
         };
         Self { shared, state: state.into() }
     }
@@ -116,8 +119,8 @@ impl Network {
                 Ok(Answer::Witness(witness.into()))
             }
             Request::StoreNotice(notice) => Box::pin(self.store_notice(&notice)).await.map(|()| Answer::Stored),
-            Request::StoreReceipt { payee, receipt } => {
-                Box::pin(self.store_receipt(&payee, &receipt)).await.map(|()| Answer::Stored)
+            Request::StoreReceipt { sequence, payee, receipt } => {
+                Box::pin(self.store_receipt(sequence, &payee, &receipt)).await.map(|()| Answer::Stored)
             }
             Request::Submit(body, proof) => match Box::pin(self.submit_operation(body, proof)).await {
                 Ok(operation) => Ok(Answer::Committed(operation.into())),
@@ -151,6 +154,6 @@ impl Network {
 fn require_send(network: &Network, request: Request, listener: &mut crate::MailListener) -> impl Send {
     let requests = (network.answer_request(request), network.prefetch_witness(), network.complete_paths(&[], &[]));
     let mail = (network.read_mail(), listener.wait_for_mail(), network.store_snapshot(Vec::new()));
-    let searches = (network.find_public_notes(), network.find_request_payments(&[]), network.scan_outputs(0));
+    let searches = (network.find_public_notes(true), network.find_request_payments(&[]), network.scan_outputs(0));
     (requests, mail, searches, network.wait_for_registration(), network.retry_deliveries())
 }

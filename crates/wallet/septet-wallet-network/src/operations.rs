@@ -3,7 +3,7 @@
 use crate::banks::Spend;
 use crate::ledger_data::Parameters;
 use crate::witness::{MAX_READ_CONTEXT_AGE, NoteCount};
-use crate::{Network, NetworkError, Result};
+use crate::{Banks, Network, NetworkError, Result};
 use futures::future::try_join_all;
 use septet_account::{Answer, CommittedBody, Delivery, OperationBody};
 use septet_api::ErrorCode;
@@ -18,31 +18,35 @@ use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
-/// Returns `committed` as the core takes it. `position` is that of its first leaf.
-pub(crate) fn convert_operation(
-    receipt: Receipt,
-    position: u64,
-    parameters: &Parameters,
-) -> Result<septet_account::CommittedOperation> {
+/// Returns `operation` as the core takes it.
+pub(crate) fn convert_body(operation: &Operation, parameters: &Parameters) -> Result<CommittedBody> {
     let get_key = |month| {
         let key = parameters.value.get_month_key(month).copied();
         key.ok_or_else(|| {
             NetworkError::from_unavailable("the ledger's parameters lack the key of an operation's month")
         })
     };
-    let body = match &receipt.committed.operation {
-        Operation::Account(body) => CommittedBody::Account(body.clone(), get_key(body.header.month)?),
-        Operation::Sweep(body) => CommittedBody::Sweep(body.clone(), get_key(body.header.month)?),
-        Operation::Payment(body) => CommittedBody::FirstCircuit(body.nullifiers),
-        _ => return Err(NetworkError::from_invalid_input("the operation has no proof")),
-    };
-    let entry = receipt.committed.certificate.entry;
-    let (sequence, time_ms, receipt) = (entry.sequence, entry.time_ms, encode(&receipt));
+    match operation {
+        Operation::Account(body) => Ok(CommittedBody::Account(body.clone(), get_key(body.header.month)?)),
+        Operation::Sweep(body) => Ok(CommittedBody::Sweep(body.clone(), get_key(body.header.month)?)),
+        Operation::Payment(body) => Ok(CommittedBody::FirstCircuit(body.nullifiers)),
+        _ => Err(NetworkError::from_invalid_input("the operation has no proof")),
+    }
+}
+
+/// `position` is that of the operation's first leaf.
+fn convert_operation(
+    receipt: &Receipt,
+    position: u64,
+    parameters: &Parameters,
+) -> Result<septet_account::CommittedOperation> {
+    let (body, entry) = (convert_body(&receipt.committed.operation, parameters)?, receipt.committed.certificate.entry);
+    let (sequence, time_ms, receipt) = (entry.sequence, entry.time_ms, encode(receipt));
     Ok(septet_account::CommittedOperation { sequence, time_ms, position, body, receipt })
 }
 
 /// Returns the receipt of an operation whose first leaf is at `position`. Its certificate can be far later.
-pub(crate) fn create_located_receipt(committed: CommittedOperation, position: u64) -> Receipt {
+fn create_located_receipt(committed: CommittedOperation, position: u64) -> Receipt {
     Receipt { committed, location: Some(NoteLocation { position: position + 1, siblings: None }) }
 }
 
@@ -65,8 +69,9 @@ impl Network {
             (Err(NetworkError::Refused(refusal)), Operation::Account(body))
                 if refusal.code == ErrorCode::RepeatedId =>
             {
-                return match self.shared.create_bank_session().find_spend(body.id_nullifier).await? {
-                    Spend::Spent(committed) => self.complete_operation(*committed).await,
+                let banks = self.shared.create_bank_session();
+                return match banks.find_spend(body.id_nullifier).await? {
+                    Spend::Spent(committed) => self.complete_operation(&banks, *committed).await,
                     Spend::Unspent { .. } => Err(NetworkError::Refused(refusal)),
                 };
             }
@@ -74,8 +79,9 @@ impl Network {
         };
         let receipt = Receipt { committed, location: None };
         let mut locate = pin!(async {
-            let note_count = NoteCount::Public(get_note_count(&receipt.committed));
-            self.locate_operation(&receipt.committed, note_count).await
+            self.shared.state.ledger_data.record_checkpoint(&receipt.committed.certificate.certified_checkpoint);
+            let context = self.wait_for_subtree(NoteCount::Public, get_note_count(&receipt.committed)).await?;
+            Ok::<_, NetworkError>((self.locate_leaf(&context, &receipt.committed, 0, None, &[]).await?, context))
         });
         // The payee needs no position, so its receipt leaves at once. The core's own request completes the delivery.
         let (position, context) = tokio::select! {
@@ -83,21 +89,31 @@ impl Network {
             () = self.start_receipt_delivery(&receipt) => locate.await?,
             result = &mut locate => result?,
         };
-        convert_operation(receipt.clone(), position, &*self.shared.fetch_parameters(&context).await?)
+        convert_operation(&receipt, position, &*self.shared.fetch_parameters(&context).await?)
     }
 
-    /// Finds the position and the month's key of an operation that a bank has named.
-    async fn complete_operation(&self, committed: CommittedOperation) -> Result<septet_account::CommittedOperation> {
+    /// Finds the position and the month's key of an operation that `banks` have named.
+    ///
+    /// It asks no host, which could attribute the tile by a read of the mailbox or a notice at about this time.
+    async fn complete_operation(
+        &self,
+        banks: &Banks,
+        committed: CommittedOperation,
+    ) -> Result<septet_account::CommittedOperation> {
+        let fetch_context = self.wait_for_context(NoteCount::Secret(get_note_count(&committed)), MAX_READ_CONTEXT_AGE);
         let (position, context) =
-            self.locate_operation(&committed, NoteCount::Secret(get_note_count(&committed))).await?;
+            tokio::try_join!(banks.fetch_position(committed.certificate.entry.sequence), fetch_context)?;
         let parameters = self.shared.fetch_parameters(&context).await?;
-        convert_operation(create_located_receipt(committed, position), position, &parameters)
+        convert_operation(&create_located_receipt(committed, position), position, &parameters)
     }
 
-    /// Returns the position of the first leaf of an operation with a proof, and a context that has it.
-    async fn locate_operation(&self, committed: &CommittedOperation, note_count: NoteCount) -> Result<(u64, Context)> {
-        let context = self.wait_for_context(note_count, MAX_READ_CONTEXT_AGE).await?;
-        Ok((self.locate_leaf(&context, committed, 0, None, &[]).await?, context))
+    /// Returns the receipt of an operation that a scan has found without its certificate. Banks see `sequence`.
+    pub(crate) async fn fetch_receipt(&self, sequence: Sequence) -> Result<Receipt> {
+        let banks = self.shared.create_bank_session();
+        let (committed, position) = tokio::try_join!(banks.find_operation(sequence), banks.fetch_position(sequence))?;
+        let committed =
+            committed.ok_or_else(|| NetworkError::Unavailable(format!("the banks lack entry {sequence}")))?;
+        Ok(create_located_receipt(committed, position))
     }
 
     /// Returns the position of leaf `leaf_index` of an operation with a proof, and keeps its path if a host supplies it.
@@ -135,7 +151,7 @@ impl Network {
         let commit_times_ms = operations.values().map(|committed| committed.certificate.get_checkpoint().time_ms);
         let time_ms = times_ms.into_iter().min().or(commit_times_ms.max()).unwrap_or_default();
         let operations =
-            try_join_all(operations.into_values().map(|committed| self.complete_operation(committed))).await?;
+            try_join_all(operations.into_values().map(|committed| self.complete_operation(&banks, committed))).await?;
         Ok(Answer::Operations { operations, time_ms })
     }
 
@@ -154,7 +170,7 @@ impl Network {
         Ok(delivery.filter(|delivery| delivery.reference == reference))
     }
 
-    /// Locates the last output of the entry at `sequence`. Unless `receipt` proves that entry, a bank supplies it.
+    /// Locates the last output of the entry at `sequence`. Unless `receipt` proves that entry, private reads find it.
     pub(crate) async fn locate_receipt(
         &self,
         sequence: Sequence,
@@ -162,22 +178,17 @@ impl Network {
         excluded_positions: &[u64],
     ) -> Result<Option<Delivery>> {
         // Only a context shows a restart that has voided the certificate. Replaced keys can sign anything.
-        let context = self.wait_for_context(NoteCount::Secret(0), MAX_READ_CONTEXT_AGE).await?;
+        self.wait_for_context(NoteCount::Secret(0), MAX_READ_CONTEXT_AGE).await?;
         let committee = CurrentCommittee(self.shared.get_committees());
-        let Receipt { committed, location } = match decode::<Receipt>(receipt) {
-            Ok(receipt) if receipt.committed.verify(&committee).is_ok() => receipt,
-            _ => match self.shared.create_bank_session().find_operation(sequence).await? {
-                Some(committed) => Receipt { committed, location: None },
-                None => return Ok(None),
-            },
+        let receipt = decode::<Receipt>(receipt).ok().filter(|receipt| receipt.committed.verify(&committee).is_ok());
+        let Some(Receipt { committed, location }) = receipt else {
+            let delivery = self.find_last_output(sequence).await?;
+            return Ok(delivery.filter(|delivery| !excluded_positions.contains(&delivery.position)));
         };
         let (entry, outputs) = (committed.certificate.entry, list_outputs(&committed.operation));
         match outputs[..] {
             [_, output] => {
-                let context = match get_note_count(&committed) {
-                    count if count <= context.get_checkpoint().anchor.note_count => context,
-                    count => self.wait_for_context(NoteCount::Secret(count), MAX_READ_CONTEXT_AGE).await?,
-                };
+                let context = self.wait_for_subtree(NoteCount::Secret, get_note_count(&committed)).await?;
                 let position = self.locate_leaf(&context, &committed, 1, location.as_ref(), excluded_positions).await?;
                 let delivery = Delivery { reference: entry.to_reference(), time_ms: entry.time_ms, position, output };
                 Ok(Some(delivery).filter(|_| !excluded_positions.contains(&position)))

@@ -1,11 +1,10 @@
 //! The ledger's values for one proof: the anchor, the paths, the freeze witness and the month's key.
 
-use crate::reads::SUBTREE_TIMEOUT;
 use crate::records::Key;
 use crate::{Network, NetworkError, Result};
 use septet_account::Witness;
 use septet_crypto::{NotePath, PartialNoteTree, TILE_HEIGHT, list_path_nodes};
-use septet_mailbox::Context;
+use septet_mailbox::{Context, GetTile};
 use septet_mailbox_client::MailboxClient;
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,7 +17,9 @@ pub(crate) const MAX_READ_CONTEXT_AGE: Duration = Duration::from_secs(2);
 /// The pause before the next request, after a server has answered without waiting for a newer anchor.
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The number of leaves under a node of a tile of level 1.
-const SUBTREE_SIZE: u64 = 1 << (2 * TILE_HEIGHT);
+pub(crate) const SUBTREE_SIZE: u64 = 1 << (2 * TILE_HEIGHT);
+/// How long a wallet waits for a subtree that the ledger was about to fill.
+const SUBTREE_TIMEOUT: Duration = Duration::from_millis(1_200);
 /// The number of paths that one round of requests completes.
 const MAX_CONCURRENT_PATHS: usize = 32;
 
@@ -83,13 +84,25 @@ impl Network {
         }
     }
 
+    /// Returns a context with `note_count` notes. A ledger that fills subtrees quickly must also have filled the last of
+    /// them, so that one tile gives a new leaf all its lowest nodes. `to_count` tells whether servers may see the count.
+    pub(crate) async fn wait_for_subtree(&self, to_count: fn(u64) -> NoteCount, note_count: u64) -> Result<Context> {
+        if self.shared.state.ledger_data.fills_subtree(note_count) {
+            let wait = self.wait_for_context(to_count(note_count.next_multiple_of(SUBTREE_SIZE)), MAX_READ_CONTEXT_AGE);
+            if let Ok(result) = timeout(SUBTREE_TIMEOUT, wait).await {
+                return result;
+            }
+        }
+        self.wait_for_context(to_count(note_count), MAX_READ_CONTEXT_AGE).await
+    }
+
     pub(crate) async fn fetch_witness(&self, positions: &[u64], is_sweep: bool) -> Result<Witness> {
         let note_count = positions.iter().max().map_or(0, |position| position + 1);
         let context = self.wait_for_context(NoteCount::Secret(note_count), MAX_PROOF_CONTEXT_AGE).await?;
         let fetch_view = async { Ok(if is_sweep { None } else { Some(self.update_freeze_view(&context).await?) }) };
         let (parameters, paths, view) = tokio::try_join!(
             self.shared.fetch_parameters(&context),
-            self.fetch_paths(&context, positions),
+            self.fetch_private_paths(&context, positions),
             fetch_view
         )?;
         let (anchor, circuit_version) =
@@ -134,6 +147,23 @@ impl Network {
         self.lock_records().set_value(Key::Path(position), &known_nodes);
     }
 
+    /// Like [`Self::fetch_paths`], but takes any missing lowest nodes from the banks, by a private read.
+    ///
+    /// A host would learn the 32 operations of their tile, and link them to the notice or the operation that follows.
+    async fn fetch_private_paths(&self, context: &Context, positions: &[u64]) -> Result<Vec<NotePath>> {
+        let anchor = context.get_checkpoint().anchor;
+        let lacks_lowest_nodes = |&position: &u64| {
+            GetTile::for_path(context, &self.get_path_nodes(position), position).is_some_and(|tile| tile.level == 0)
+        };
+        let missing = Vec::from_iter(BTreeSet::from_iter(positions.iter().copied().filter(lacks_lowest_nodes)));
+        if !missing.is_empty() {
+            let notes =
+                self.shared.create_bank_session().fetch_notes(&anchor, context.get_frontier(), &missing, None).await?;
+            missing.iter().for_each(|&position| self.store_path(position, &notes.nodes, anchor.note_count));
+        }
+        self.fetch_paths(context, positions).await
+    }
+
     /// Returns the paths of `positions`, which are under the anchor of `context`.
     async fn fetch_paths(&self, context: &Context, positions: &[u64]) -> Result<Vec<NotePath>> {
         let anchor = context.get_checkpoint().anchor;
@@ -161,8 +191,7 @@ impl Network {
     /// Fetches the lowest nodes in the paths of `positions`, and forgets the paths of earlier positions that
     /// `kept_positions` lacks.
     ///
-    /// A later payment then names no range of fewer than 8,192 operations. On a busy ledger, this waits up to about a
-    /// second for the newest of those nodes.
+    /// A later payment then needs no read at the banks. Hosts learn each position to within 32 operations.
     pub async fn complete_paths(&self, positions: &[u64], kept_positions: &[u64]) -> Result<()> {
         let kept = BTreeSet::from_iter(kept_positions.iter().copied());
         let Some(&last_position) = kept.last() else { return Ok(()) };
@@ -178,12 +207,7 @@ impl Network {
         let Some(last_position) = incomplete.iter().max().filter(|_| self.shared.get_hosts().is_ok()) else {
             return Ok(());
         };
-        if self.shared.state.ledger_data.is_ledger_busy() {
-            let note_count = NoteCount::Secret((last_position + 1).next_multiple_of(SUBTREE_SIZE));
-            // The paths are then completed as far as the ledger allows.
-            let _ = timeout(SUBTREE_TIMEOUT, self.wait_for_context(note_count, MAX_READ_CONTEXT_AGE)).await;
-        }
-        let context = self.wait_for_context(NoteCount::Secret(last_position + 1), MAX_READ_CONTEXT_AGE).await?;
+        let context = self.wait_for_subtree(NoteCount::Secret, last_position + 1).await?;
         for positions in incomplete.chunks(MAX_CONCURRENT_PATHS) {
             self.read_consistently(|| self.fetch_paths(&context, positions)).await?;
         }

@@ -42,6 +42,7 @@ impl CertifiedView {
             Query::GetBucket(query) => self.wrap_answer(query),
             Query::GetBucketKeys(query) => self.wrap_answer(query),
             Query::GetPaymentKeys(query) => self.wrap_answer(query),
+            Query::GetNoteOperations(query) => self.wrap_answer(query),
             Query::GetNotePosition(query) => self.wrap_answer(query),
             Query::GetFirstNotePosition(query) => self.wrap_answer(query),
             Query::FindOpenings(query) => self.wrap_answer(query),

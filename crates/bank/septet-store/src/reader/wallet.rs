@@ -12,9 +12,9 @@ use septet_ledger::{
     execution::{IndexKey, KeyOrigin, list_outputs},
     view::{
         Bucket, BucketEntry, BucketKey, BucketKeys, CommittedOperation, FindPayment, GetBucket, GetBucketKeys,
-        GetDirectory, GetFirstNotePosition, GetFreezeExcerpt, GetFreezeUpdate, GetNotePosition, GetPaymentKeys,
-        GetStatus, GetTile, GetWalletOperation, LedgerStatus, ListFreezeChanges, MAX_BUCKET_ENTRIES, MAX_BUCKET_KEYS,
-        MAX_PAYMENT_KEY_POSITIONS, NullifierStatus, PaymentKey,
+        GetDirectory, GetFirstNotePosition, GetFreezeExcerpt, GetFreezeUpdate, GetNoteOperations, GetNotePosition,
+        GetPaymentKeys, GetStatus, GetTile, GetWalletOperation, LedgerStatus, ListFreezeChanges, MAX_BUCKET_ENTRIES,
+        MAX_BUCKET_KEYS, MAX_PAYMENT_KEY_POSITIONS, NullifierStatus, PaymentKey, PositionedOperation,
     },
 };
 use std::ops::{Range, RangeInclusive};
@@ -81,6 +81,28 @@ impl Answer for GetPaymentKeys {
         let notes = view.tables.notes.read_records(start - base_count..end - base_count)?;
         let keys = notes.iter().tuple_windows().map(|(note, next)| note.to_payment_key(next));
         Ok((start..).zip(keys).filter_map(|(position, key)| Some((position, key?))).collect())
+    }
+}
+
+impl Answer for GetNoteOperations {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Vec<PositionedOperation>> {
+        let (Range { start, end }, max_count) = (self.positions, 2 * MAX_BUCKET_ENTRIES as u64);
+        require_valid(start < end && end - start <= max_count, || {
+            format!("positions are {start}..{end}, expected 1 to {max_count}")
+        })?;
+        require_certified(end <= view.state.checkpoint.note_count)?;
+        let base_count = view.tables.base.get_note_count();
+        let notes = view.tables.notes.read_records(start.saturating_sub(base_count)..end.saturating_sub(base_count))?;
+        // The entries of so few notes are far below the size at which this result is cut.
+        let entries = view.read_sorted_entries(&Vec::from_iter(notes.iter().map(|note| note.sequence).dedup()))?;
+        let entries =
+            entries.into_iter().filter(|stored| stored.operation.needs_proof() && stored.first_note_position >= start);
+        Ok(Vec::from_iter(entries.map(|stored| PositionedOperation {
+            position: stored.first_note_position,
+            sequence: stored.entry.sequence,
+            time_ms: stored.entry.time_ms,
+            operation: stored.operation,
+        })))
     }
 }
 

@@ -32,6 +32,8 @@ const DEFAULT_CACHE_MIB: NonZeroUsize = NonZeroUsize::new(1_024).unwrap();
 /// A tile takes 11 KiB, and a page 85 KiB.
 const TILES_PER_MIB: usize = 93;
 const PAGES_PER_MIB: usize = 12;
+/// The operations of eight windows take 80 MiB. Only restores read them, each window a few times in a row.
+const OPERATION_PAGE_COUNT: NonZeroUsize = NonZeroUsize::new(320).unwrap();
 /// These sizes hold over 16 hours at 3,000 payments/s, so any further memory goes to pages.
 const MAX_DIRECTORY_MIB: usize = 4_096;
 const MAX_TILE_MIB: usize = 16_384;
@@ -72,6 +74,8 @@ pub struct ReadService {
     tiles: TileCache<HashedTile>,
     /// The encoded entries of each leaf tile.
     pages: TileCache<RowChunk>,
+    /// The encoded operations of each two leaf tiles.
+    operation_pages: TileCache<RowChunk>,
     paths: PathService,
     directories: Directories,
     tags: TagService,
@@ -92,6 +96,7 @@ impl ReadService {
         Self {
             tiles: TileCache::new("tiles", sizes.tile_count),
             pages: TileCache::new("pages", sizes.page_count),
+            operation_pages: TileCache::new("operations", OPERATION_PAGE_COUNT),
             paths: PathService::default(),
             directories: Directories::new(sizes.directory_bytes),
             tags: TagService::default(),

@@ -13,7 +13,7 @@ use septet_api::{
 use septet_crypto::{TILE_WIDTH, TileId, encode};
 use septet_ledger::{
     Checkpoint, Sequence,
-    view::{BucketEntry, GetBucket, GetFreezeUpdate, GetNotePosition},
+    view::{BucketEntry, GetBucket, GetFreezeUpdate, GetNoteOperations, GetNotePosition},
 };
 use septet_link::Environment;
 
@@ -35,7 +35,8 @@ fn is_certified(table: &Table, checkpoint: &Checkpoint) -> bool {
     match table {
         Table::Keys(GetBucket { positions, .. })
         | Table::Directory(DirectoryLayout { positions, .. })
-        | Table::Outputs { positions } => positions.end <= checkpoint.note_count,
+        | Table::Outputs { positions }
+        | Table::Operations { positions } => positions.end <= checkpoint.note_count,
         Table::Notes { note_count, .. } => *note_count <= checkpoint.note_count,
         Table::Change { sequence, .. } => sequence.0 < checkpoint.entry_count,
         Table::FreezeUpdate { .. } | Table::FreezeExcerpt(_) => true,
@@ -60,6 +61,7 @@ impl<E: Environment> Worker<E> {
             Table::Keys(bucket) => return self.answer_public_keys(bucket, shares).await,
             Table::Directory(layout) => return self.answer_directory(layout, shares).await,
             Table::Notes { bucket, note_count } => return self.answer_notes(bucket, note_count, shares).await,
+            Table::Operations { positions } => return self.answer_operations(positions, shares).await,
             Table::Outputs { positions } => (sync_permits.acquire().await, self.load_outputs(positions).await?),
             Table::Change { sequence, since_note_count, awaits_subtree } => {
                 // A change can wait for a later checkpoint, during which it must hold no permit.
@@ -110,6 +112,26 @@ impl<E: Environment> Worker<E> {
             }
         };
         Ok(self.run_computation(compute).await)
+    }
+
+    async fn answer_operations(&self, window: Range<u64>, shares: Vec<Share>) -> Result<TableAnswer, ApiError> {
+        let _permits = (self.reads.sync_permits.acquire().await, self.reads.scan_permits.acquire().await);
+        let load_page = |start: u64| {
+            let positions = start..window.end.min(start + 2 * PAGE_SIZE);
+            let position_count = positions.end - start;
+            let load = async move {
+                let mut rows = vec![Vec::new(); position_count.div_ceil(2) as usize];
+                for operation in self.answer_query(GetNoteOperations { positions }).await? {
+                    rows[(operation.position - start) as usize / 2] = encode(&operation);
+                }
+                Ok(self.run_computation(|| RowChunk::new(rows)).await)
+            };
+            // The key must identify the page's end, so `level` holds the bit that `width` lacks.
+            let (level, width) = ((position_count % 2) as u8, (position_count / 2) as u16);
+            self.reads.operation_pages.get_or_load(TileId { level, index: start, width }, load)
+        };
+        let pages = run_loads(window.clone().step_by(2 * TILE_WIDTH).map(load_page)).await?;
+        Ok(self.run_computation(move || compute_answer(&RowTable::from_chunks(pages), &shares)).await)
     }
 
     /// Loads one row for each position from the start of the page of `positions.start` to `positions.end`.

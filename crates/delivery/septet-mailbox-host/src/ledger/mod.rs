@@ -3,6 +3,7 @@
 mod banks;
 mod follower;
 mod freeze;
+mod public_notes;
 mod tile_files;
 mod tiles;
 
@@ -23,6 +24,7 @@ use tokio::{sync::watch, time::timeout};
 
 use self::{
     banks::Banks,
+    public_notes::PublicNoteIndex,
     tiles::{TileCache, TreeEdge},
 };
 
@@ -54,13 +56,19 @@ pub struct Ledger {
     pub banks: Banks,
     view: watch::Sender<Option<Arc<View>>>,
     tiles: Arc<TileCache>,
+    public_notes: watch::Sender<PublicNoteIndex>,
 }
 
 impl Ledger {
     /// Keeps up to `max_leaf_bytes` of the note tree's leaves, and all higher tiles, in `tile_directory`.
     pub fn open(network: NetworkFile, tile_directory: &Path, max_leaf_bytes: u64) -> Result<Self> {
         let tiles = TileCache::open(tile_directory, max_leaf_bytes)?.into();
-        Ok(Self { banks: Banks::new(network)?, view: watch::Sender::default(), tiles })
+        Ok(Self {
+            banks: Banks::new(network)?,
+            view: watch::Sender::default(),
+            tiles,
+            public_notes: watch::Sender::default(),
+        })
     }
 
     fn get_view(&self) -> Option<Arc<View>> {

@@ -141,7 +141,7 @@ pub fn create_bank_router(bank_index: usize, ledger: Arc<watch::Sender<MockLedge
         let (head, body) = request.into_parts();
         if head.uri.path() == endpoint::READS.path {
             let body = axum::body::to_bytes(body, usize::MAX).await.map_err(|_| StatusCode::BAD_REQUEST)?;
-            let read = ReadRequest::from_bytes(&body).unwrap().context.unwrap();
+            let read = ReadRequest::from_bytes(&body).unwrap().context.ok_or(StatusCode::NOT_FOUND)?;
             let poll_timeout = ledger.borrow().poll_timeout;
             let mut receiver = ledger.subscribe();
             let _ =

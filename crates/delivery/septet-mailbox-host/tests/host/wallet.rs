@@ -171,7 +171,14 @@ async fn repeats_a_receipt_with_the_same_bytes_until_both_hosts_have_it() {
     // The first process ends before it saves anything.
     for is_saved in [false, true] {
         let (payer, payee) = (open_wallet(&network, 1, &records), create_keys(2).get_address());
-        payer.answer_request(Request::StoreReceipt { payee, receipt: receipt.clone() }).await.unwrap();
+        payer
+            .answer_request(Request::StoreReceipt {
+                sequence: septet_ledger::Sequence(5),
+                payee,
+                receipt: receipt.clone(),
+            })
+            .await
+            .unwrap();
         payer.retry_deliveries().await;
         assert_eq!(payer.count_pending_deliveries(), 1);
         if is_saved {

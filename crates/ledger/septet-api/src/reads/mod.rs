@@ -120,6 +120,8 @@ pub enum Table {
     FreezeExcerpt(GetFreezeExcerpt),
     /// The keys and positions of one output of each payment, among at most [`MAX_DIRECTORY_POSITIONS`] positions.
     Directory(DirectoryLayout),
+    /// One row for each two positions of a window: the `PositionedOperation` whose first leaf is at either, or no bytes.
+    Operations { positions: Range<u64> },
 }
 
 /// Where a payment's outputs are, and what their paths need.
@@ -186,8 +188,12 @@ impl ReadRequest {
                 request.tables[index].shares = request.tables[index - 1].shares.clone();
             }
             let TableRead { table, shares } = &request.tables[index];
-            let has_many_rows =
-                matches!(table, Table::Directory(DirectoryLayout { slot_bits: 1.., .. }) | Table::Notes { .. });
+            let has_many_rows = matches!(
+                table,
+                Table::Directory(DirectoryLayout { slot_bits: 1.., .. })
+                    | Table::Notes { .. }
+                    | Table::Operations { .. }
+            );
             let max_count = if has_many_rows { MAX_SHARES } else { 1 };
             let count = shares.len();
             require_valid((1..=max_count).contains(&count), || format!("{count} shares, expected 1 to {max_count}"))?;
@@ -231,6 +237,11 @@ impl Table {
                     format!("positions are {start}..{end}, expected 1 to {}", 2 * WINDOW_SIZE - 1)
                 })
             }
+            Self::Operations { positions: positions @ Range { start, end } } => {
+                require_valid(start < end && *positions == get_window(*start, *end), || {
+                    format!("positions are {start}..{end}, expected a window")
+                })
+            }
             Self::Change { since_note_count, .. } => {
                 require_valid(*since_note_count > 0, || "since_note_count is 0, expected at least 1".to_owned())
             }
@@ -271,6 +282,9 @@ mod tests {
             (create_notes(0, 33, 5..9), 1, 1, "neither a window"),
             (Table::Outputs { positions: 0..40_960 }, 1, 1, "expected 1 to 40959"),
             (Table::Outputs { positions: 0..1 }, 2, 1, "2 shares"),
+            (Table::Operations { positions: 0..40_960 }, 1, 1, "expected a window"),
+            (Table::Operations { positions: 2..20_482 }, 1, 1, "expected a window"),
+            (Table::Operations { positions: u64::MAX - 1..u64::MAX }, 1, 1, "expected a window"),
             (excerpt, 1, 2, "not the only table"),
         ];
         for (table, share_count, table_count, expected) in cases {

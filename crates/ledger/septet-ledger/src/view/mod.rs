@@ -171,6 +171,7 @@ define_queries! {
     GetHoldTotals -> HoldTotals,
     GetOrderOutcomes -> Option<CommittedOutcomes>,
     ListFreezeChanges -> Option<Vec<FreezeChange>>,
+    GetNoteOperations -> Vec<PositionedOperation>,
 }
 
 impl Query {
@@ -197,6 +198,7 @@ impl Query {
                 | Self::GetBucket(_)
                 | Self::GetBucketKeys(_)
                 | Self::GetPaymentKeys(_)
+                | Self::GetNoteOperations(_)
                 | Self::GetNotePosition(_)
                 | Self::GetFreezeUpdate(_)
                 | Self::ListFreezeChanges(_)

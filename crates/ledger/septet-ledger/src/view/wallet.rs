@@ -125,6 +125,26 @@ pub struct BucketEntry {
     pub output: OutputNote,
 }
 
+/// Asks for the operations with a proof whose first leaf is among `positions`, in order.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GetNoteOperations {
+    /// At most twice [`MAX_BUCKET_ENTRIES`] positions in the note tree.
+    pub positions: Range<u64>,
+}
+
+/// An operation with a proof, without its certificate.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PositionedOperation {
+    /// The position of its first leaf.
+    pub position: u64,
+    /// Its index in the ledger.
+    pub sequence: Sequence,
+    /// The time of its block.
+    pub time_ms: u64,
+    /// The operation.
+    pub operation: Operation,
+}
+
 /// Asks for the keys of a bucket's notes.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetBucketKeys(pub GetBucket);

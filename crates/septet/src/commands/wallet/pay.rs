@@ -147,15 +147,14 @@ impl CreateReturnClaim {
     }
 }
 
-/// Gives the receipts time to reach the payees, prepares the paths of the next payment, and closes the wallet.
+/// Gives the receipts time to reach the payees, and closes the wallet.
 ///
 /// If another copy had made the payment, this one may still have to replace an attempt that banks have seen.
 pub(super) async fn finish_payments(context: &Context, wallet: &Wallet, has_repetition: bool) -> Result<()> {
     if has_repetition {
         wallet.wait_for_operations().await;
     }
-    let complete_paths = tokio::time::timeout(DELIVERY_TIMEOUT, wallet.complete_paths());
-    let _ = tokio::join!(wallet.wait_for_deliveries(DELIVERY_TIMEOUT), complete_paths);
+    wallet.wait_for_deliveries(DELIVERY_TIMEOUT).await;
     if let Some(cause) = wallet.get_delivery_failure() {
         context.output.print_notice(format!(
             "A payee may not know of its payment yet: {cause}. Each `septet wallet sync` sends the receipt again for \

@@ -65,7 +65,7 @@ impl Member {
 
     /// Does what a command does after it has printed its payments.
     pub async fn finish_payments(&self) {
-        tokio::join!(self.wallet.wait_for_deliveries(COMPLETION_TIMEOUT), self.wallet.complete_paths());
+        self.wallet.wait_for_deliveries(COMPLETION_TIMEOUT).await;
     }
 
     /// Ends the pending payments and their deliveries. It must precede the payees' [`Self::record_final_state`].

@@ -43,18 +43,30 @@ fn pays_at_once_and_without_a_read_in_a_new_process() {
 }
 
 #[test]
-fn waits_for_no_delay_between_the_absorptions_that_a_payment_needs() {
-    let mut world = create_world(Settings::default(), 10);
-    (0..5).for_each(|_| world.make_deposit(PAYER, 10));
-    world.run_until_idle();
-    world.ledger.time_ms += 5_000;
-    world.pay_instructions(PAYER, vec![create_payment(1, 1, 55)]);
-    world.run_steps();
-    while !world.messages.is_empty() {
-        world.deliver_message(0, false);
+fn delays_a_payment_once_after_the_absorptions_that_it_needs() {
+    let mut world = create_world(Settings::default(), 0);
+    let mut measure_delay = |number: u32| {
+        (0..5).for_each(|_| world.make_deposit(PAYER, 10));
+        world.run_until_idle();
+        world.ledger.time_ms += 5_000;
+        let (start_ms, start_count) = (world.ledger.time_ms, list_accepted(&world).len());
+        let amount = world.get_account(PAYER).get_balance().total as u64;
+        world.pay_instructions(PAYER, vec![create_payment(number, 1, amount)]);
         world.run_steps();
-    }
-    assert_eq!((take_results(&mut world, PAYER), list_accepted(&world).len()), (vec![Ok(55)], 6));
+        while !world.messages.is_empty() {
+            world.deliver_message(0, false);
+            world.run_steps();
+        }
+        assert_eq!(list_accepted(&world).len() - start_count, 4, "only the absorptions have no delay");
+        let absorption_ms = world.ledger.time_ms - start_ms;
+        world.run_until(|world| !world.messages.is_empty());
+        let delay_ms = world.ledger.time_ms - start_ms - absorption_ms;
+        world.run_until_idle();
+        assert_eq!(take_results(&mut world, PAYER), [Ok(amount)]);
+        delay_ms
+    };
+    let thirds = std::collections::BTreeSet::from_iter((1..20).map(|number| measure_delay(number) / 1_501));
+    assert_eq!(thirds, [0, 1, 2].into());
 }
 
 #[test]

@@ -410,7 +410,7 @@ impl World {
             }
             Request::Submit(body, proof) => self.ledger.submit_operation(body, proof),
             Request::StoreReceipt { .. } if self.refuses_receipts => Answer::Failed,
-            Request::StoreReceipt { payee, receipt } => {
+            Request::StoreReceipt { payee, receipt, .. } => {
                 let delivery = self.ledger.read_output(u64::from_le_bytes(receipt[..].try_into().unwrap()));
                 self.mailboxes.entry(payee.account_id).or_default().extend(delivery);
                 Answer::Stored

@@ -75,14 +75,4 @@ impl Banks {
         };
         self.collect_answers(Instant::now(), RequestKind::VerifiedQuery, request, decide).await
     }
-
-    /// Returns a committed operation that one bank claims to have a leaf at `position`.
-    pub(crate) async fn fetch_claimed_operation(&self, position: u64) -> Result<CommittedOperation> {
-        let request = |client: ApiClient| async move {
-            let committed = client.get_note_operation(position).await?;
-            let committed = committed.ok_or_else(|| reject_response(format!("the bank has no note {position}")))?;
-            self.verify_operation(&client, &committed).await.map(|()| committed)
-        };
-        self.request_verified(request).await
-    }
 }

@@ -94,7 +94,7 @@ impl Network {
         if !is_current() {
             self.learn_committees_until(certificate.get_checkpoint().time_ms).await?;
             if !is_current() {
-                // The receipt of an earlier committee is only a reason to ask a bank for that entry.
+                // The receipt of an earlier committee is only a reason to look for that entry at the banks.
                 if receipt.verify(&self.shared.get_committees()).is_err() {
                     return Ok(None);
                 }

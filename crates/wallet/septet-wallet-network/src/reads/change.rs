@@ -8,8 +8,6 @@ use std::time::Duration;
 
 /// A busy ledger fills a subtree of [`CHANGE_SUBTREE_SIZE`] notes in this time, which takes 730 payments/s.
 const MAX_SUBTREE_INTERVAL_MS: u64 = 700;
-/// How long a wallet waits for the subtree on a ledger that was busy.
-pub(crate) const SUBTREE_TIMEOUT: Duration = Duration::from_millis(1_200);
 
 /// Returns whether a ledger that gains `note_count` notes in `interval_ms` is busy.
 pub(crate) fn is_busy(note_count: u64, interval_ms: u64) -> bool {

@@ -20,7 +20,7 @@ const MIN_SAMPLE_MULTIPLE: usize = 6;
 const MAX_CHECKED_COUNT: usize = 128;
 const MAX_CONCURRENT_CHECKS: usize = 16;
 /// A sample has at most 8,192 distinct keys, which cannot support more bits.
-const MAX_PREFIX_BITS: u8 = 10;
+const MAX_PREFIX_BITS: u8 = septet_mailbox::MAX_COHORT_BITS;
 /// A ledger with fewer notes has too few accounts for two cohorts.
 const MIN_SAMPLED_NOTE_COUNT: u64 = 1 << 14;
 
@@ -33,6 +33,11 @@ pub struct Cohort {
 }
 
 impl Cohort {
+    /// Returns how many bits of their tags the members share.
+    pub fn get_prefix_bits(&self) -> u8 {
+        self.prefix_bits
+    }
+
     /// Returns the bucket of the registrations and deposits at `positions` in the cohort of the account `tag`.
     pub fn select_bucket(&self, tag: &NoteTag, positions: Range<u64>) -> GetBucket {
         let prefix_bits = BucketKey::PUBLIC_PREFIX_BITS + self.prefix_bits;

@@ -8,9 +8,10 @@ mod cover;
 mod keys;
 mod lookup_key;
 mod notes;
+mod operations;
 mod status;
 
-pub(crate) use change::{SUBTREE_TIMEOUT, is_busy};
+pub(crate) use change::is_busy;
 pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};
 pub use cover::list_windows;

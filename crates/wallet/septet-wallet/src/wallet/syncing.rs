@@ -5,7 +5,7 @@ use crate::engine::{Draft, Store};
 use crate::{Result, WalletError};
 use septet_account::{Account, ImportedNoteStatus, Input, PaymentRequest};
 use septet_wallet_network::Mail;
-use std::{collections::BTreeSet, convert::Infallible, time::Duration};
+use std::{convert::Infallible, time::Duration};
 use tokio::time::{sleep, timeout};
 
 /// It covers the longest random delay, a proof and a commit.
@@ -28,7 +28,7 @@ pub struct SyncOptions {
     pub scans_outputs: bool,
     /// If a mailbox has lost messages, a sync scans a ledger of up to this many outputs anyway. The default is 65,536.
     pub max_scan_count: Option<u64>,
-    /// Asks the banks for the payments of all open requests, without any sign that a mailbox has lost them.
+    /// Asks the banks for deposits and for the payments of all open requests, without any sign that the hosts lack them.
     pub is_full: bool,
 }
 
@@ -144,8 +144,9 @@ impl Wallet {
         self.engine.run_command(Vec::new(), finish).await
     }
 
-    async fn receive_public_notes(&self) -> Result<()> {
-        self.receive_mail(|| self.engine.network.find_public_notes()).await?;
+    async fn receive_public_notes(&self, is_full: bool) -> Result<()> {
+        let asks_hosts = !is_full && self.get_status().is_registered;
+        self.receive_mail(|| self.engine.network.find_public_notes(asks_hosts)).await?;
         let Some(mut note) = self.engine.network.get_registration().filter(|_| !self.get_status().is_registered) else {
             return Ok(());
         };
@@ -232,7 +233,7 @@ impl Wallet {
             }
             self.find_operations(failure_count).await
         };
-        tokio::try_join!(read_mailboxes, self.receive_public_notes())?;
+        tokio::try_join!(read_mailboxes, self.receive_public_notes(options.is_full))?;
         if options.is_full || self.get_status().unscanned_count > 0 {
             self.find_request_payments(time_ms).await?;
         }
@@ -348,7 +349,7 @@ impl Wallet {
             let has_other_copy = self.engine.read_store(|store| Ok(store.state.may_lack_operations)).await?;
             if has_other_copy { self.find_operations(failure_count).await } else { Ok(()) }
         };
-        tokio::try_join!(self.receive_public_notes(), find_operations)?;
+        tokio::try_join!(self.receive_public_notes(false), find_operations)?;
         let finish = move |draft: &mut Draft<'_>| {
             draft.store.state.synced_time_ms = Some(time_ms);
             Ok(())
@@ -361,26 +362,15 @@ impl Wallet {
         tokio::join!(self.store_snapshot(), self.engine.network.retry_deliveries()).0
     }
 
-    /// Fetches the lowest nodes in the paths of the account's states, so that the next payment does not name this one.
+    /// Fetches the lowest nodes in the paths of the received notes, whose times the account's hosts know anyway.
     ///
-    /// Call it after a payment, and never near a read of the mailboxes: a host could then attribute those states.
-    pub async fn complete_paths(&self) {
-        self.complete_selected_paths(false).await;
-    }
-
-    /// Does the same for the received notes, whose times the account's hosts know anyway.
+    /// It leaves out the account's states, which a host could attribute by the read of the mailbox.
     async fn complete_note_paths(&self) {
-        self.complete_selected_paths(true).await;
-    }
-
-    async fn complete_selected_paths(&self, selects_notes: bool) {
         let list_positions =
-            |account: &Account| (account.list_witness_positions(), BTreeSet::from_iter(account.list_note_positions()));
+            |account: &Account| (Vec::from_iter(account.list_note_positions()), account.list_witness_positions());
         let read_positions = move |store: &Store| Ok(store.account.as_ref().map(list_positions));
-        if let Ok(Some((all_positions, note_positions))) = self.engine.read_store(read_positions).await {
-            let is_selected = |position: &u64| note_positions.contains(position) == selects_notes;
-            let positions = Vec::from_iter(all_positions.iter().copied().filter(is_selected));
-            timeout(HOST_TIMEOUT, self.engine.network.complete_paths(&positions, &all_positions)).await.ok();
+        if let Ok(Some((positions, kept_positions))) = self.engine.read_store(read_positions).await {
+            timeout(HOST_TIMEOUT, self.engine.network.complete_paths(&positions, &kept_positions)).await.ok();
         }
     }
 }

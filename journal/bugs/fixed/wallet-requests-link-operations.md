@@ -1,8 +1,8 @@
 # Some of a wallet's requests link its operations
 
-Status: open, except for the two fixed leaks at the end
+Status: fixed, except for the false notice, which is a limit of the design. [The fixes, their tests and the argument](../../wallet-leaks.md) have their own page.
 
-A model that had not written the wallet read what it sends when, and gave `tools/observer` the views of a relay and a host. `KNOWN_LEAKS` in `observe.py` lists the questions that are expected to fail.
+A model that had not written the wallet read what it sends when, and gave `tools/observer` the views of a relay and a host.
 The figures are calculated for 3,000 payments/s. The observer has run on this wallet only at up to 150 payments/s, where it has no delays.
 
 | Leak | Cause | Candidates | Possible fix |
@@ -12,7 +12,7 @@ The figures are calculated for 3,000 payments/s. The observer has run on this wa
 | An absorption and the next operation | The core omits the delay between them, so that a person at a till does not wait. The second anchor follows the first commit within a round trip | About 300 | Absorb in the background of earlier syncs, which costs an operation for each note |
 | A false notice marks a sync | The notice names the nullifier of an old operation. The wallet finds it, and reads a cover that no other wallet reads, 1 to 5.5 s after the mailbox | The account is known | Ignore a match that is older than the notice's anchor. Recent covers are read by few wallets too, so that only narrows the choice |
 
-The observer has no question for the false notice, because it writes no messages. `known_issue_restore_sends_only_private_reads` also shows the first leak.
+The observer has no question for the false notice, because it writes no messages.
 
 Two smaller effects remain within the design. A host that sees an owner fetch tiles narrows each received payment from the few hundred around its receipt to 32, but learns no payer.
 And since time that has passed counts toward a delay, a script that runs `pay` a fixed 0.4 s after `sync` starts about a tenth of its payments at that exact lag.
