@@ -22,6 +22,7 @@ no request or timer is outstanding, so an idle wallet costs only memory.
 
 - **A command is a closure that runs inside the step.** Mailbox cursors, the importer's state and the core's records thus change in one transaction.
 - **The feed is written in that transaction too.** A cursor holds a random value of its last event. A consumer whose cursor comes from another copy reads from the start instead of skipping events.
+  The feed keeps 65,536 to 131,071 events. The history stands in for older ones, so a shop that has lost its database still gets every payment. Only old failures and losses are dropped.
 - **The core retries without end, and callers do not.** A caller gives up at the first request that fails after the network's own timeout, or after eight refusals for each running attempt without a commit. A payment first reads
   the ledger's context, so that an unreachable ledger gives `unavailable` and leaves nothing pending.
 - **The core takes no step until a command needs the network.** Otherwise `request` would resume a pending payment.
@@ -65,5 +66,4 @@ the library's state. `septet-database` now initializes OpenSSL without that hand
 
 ## Not done
 
-- The feed is never pruned, so it doubles the size of the history.
 - The time from `pay` to a shop's "paid" has not been measured on an idle machine or with delayed links.

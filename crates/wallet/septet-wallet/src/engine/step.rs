@@ -253,7 +253,7 @@ impl Store {
             let mut writes = unsaved_writes.take().unwrap_or_default();
             writes.extend(changes.iter().map(|change| (change.table.into(), change.key.clone(), change.value.clone())));
             let feed_events = events.iter().filter_map(FeedEvent::from_event);
-            writes.extend(feed_events.map(|event| self.state.feed_end.append_event(&event)));
+            writes.extend(feed_events.flat_map(|event| self.state.feed_end.append_event(&event)));
             self.write_step(engine, writes, saved_state)
         })?;
         unsaved_writes.map(|writes| self.write_step(engine, writes, saved_state)).transpose()?;

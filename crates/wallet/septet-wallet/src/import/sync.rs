@@ -39,7 +39,7 @@ impl Draft<'_> {
         state.is_snapshot_outdated |= result.has_new_notes || !result.deliveries.is_empty();
         let expired = result.expired_ids.drain(..).map(|id| FeedEvent::Failed(id, Failure::AnchorExpired));
         for event in expired.chain(result.lost_entries.drain(..).map(FeedEvent::Lost)) {
-            self.writes.push(state.feed_end.append_event(&event));
+            self.writes.extend(state.feed_end.append_event(&event));
         }
         self.writes.push(write_importer(&importer));
         self.inputs.extend(create_inputs(result, account.is_some_and(Account::is_started)));
