@@ -103,6 +103,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [target-lists](target-lists.md) | How the console reads a court's list of targets. |
 | [console-safeguards](console-safeguards.md) | Two people for each approval, and one payout for each withdrawal. |
 | [transfer-decisions](transfer-decisions.md) | Rejections of transfers, beneficiaries, and the return of a withdrawal. |
+| [books](books.md) | Positions, settlement between banks, batches of deposits, and how a claim reaches its bank. |
 | [console-recovery](console-recovery.md) | What a console does when its database is older than the ledger. |
 | [console-search](console-search.md) | The one rule by which every search reads its text. |
 | [console-order-cost](console-order-cost.md) | What an order costs the consoles. |

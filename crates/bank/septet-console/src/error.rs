@@ -80,7 +80,7 @@ impl ErrorCode {
 }
 
 /// A failed request.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error, utoipa::ToSchema)]
 #[error("{message}")]
 pub struct ConsoleError {
     /// The class of the failure, for programs.

@@ -14,7 +14,7 @@ use std::{
 ///
 /// It has no `+`, because a sum can exceed it and is therefore a `u128`. Its text form counts minor units too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(transparent)]
 pub struct Amount(pub u64);
 

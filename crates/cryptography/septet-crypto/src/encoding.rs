@@ -94,7 +94,7 @@ macro_rules! impl_hex_format {
     };
 }
 
-/// Implements the serde traits through `Display` and `FromStr`.
+/// Implements the serde traits through `Display` and `FromStr`, and describes the type as a string in OpenAPI documents.
 #[macro_export]
 macro_rules! impl_serde_as_text {
     ($name:ident) => {
@@ -109,8 +109,19 @@ macro_rules! impl_serde_as_text {
                 <String as ::serde::Deserialize>::deserialize(deserializer)?.parse().map_err(::serde::de::Error::custom)
             }
         }
+
+        impl $crate::encoding::utoipa::PartialSchema for $name {
+            fn schema() -> $crate::encoding::utoipa::openapi::RefOr<$crate::encoding::utoipa::openapi::Schema> {
+                <String as $crate::encoding::utoipa::PartialSchema>::schema()
+            }
+        }
+
+        impl $crate::encoding::utoipa::ToSchema for $name {}
     };
 }
+
+#[doc(hidden)]
+pub use utoipa;
 
 #[cfg(test)]
 mod tests {

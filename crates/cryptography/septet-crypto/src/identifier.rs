@@ -13,7 +13,20 @@ pub const MAX_FAULTY_BANKS: usize = 2;
 pub const QUORUM: usize = BANK_COUNT - MAX_FAULTY_BANKS;
 
 /// A bank's number, from 1 to 7.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema
+)]
 #[serde(try_from = "u8")]
 pub struct BankId(u8);
 

@@ -16,7 +16,18 @@ const PADDED_SIZE: usize = 384;
 const PREFIX_SIZE: usize = 4 * size_of::<u32>();
 
 /// What an identify order discloses about an account's owner.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(
+    Clone,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+    utoipa::ToSchema
+)]
 pub struct IdentityRecord {
     /// The legal name of the person or company.
     pub name: String,

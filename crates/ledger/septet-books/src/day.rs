@@ -8,8 +8,7 @@ const DAY_MS: u64 = 86_400_000;
 const MAX_NUMBER: u64 = 2_932_531;
 
 /// A UTC day of block time, written like `2027-01-31`. All banks agree on the entries that it has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, utoipa::ToSchema)]
-#[schema(value_type = String, format = Date)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Day(u64);
 
 /// Text that is not a [`Day`].

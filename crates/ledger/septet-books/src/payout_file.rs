@@ -69,12 +69,17 @@ impl PayoutFile {
         format!("SEPTET-{:.28}", hash.to_string())
     }
 
+    /// Returns the sum of the payments.
+    pub fn compute_total(&self) -> u128 {
+        self.instructions.iter().map(|instruction| u128::from(instruction.amount)).sum()
+    }
+
     /// Writes the message.
     pub fn write_pain001(&self, output: impl Write) -> io::Result<()> {
         let id = self.compute_id();
         let write_totals = |message: &mut MessageWriter<'_, _>| {
             message.write_text("NbOfTxs", &self.instructions.len().to_string())?;
-            message.write_sum("CtrlSum", self.instructions.iter().map(|payout| u128::from(payout.amount)).sum())
+            message.write_sum("CtrlSum", self.compute_total())
         };
         let write_payments = |message: &mut MessageWriter<'_, _>| {
             message.write_text("PmtInfId", &id)?;

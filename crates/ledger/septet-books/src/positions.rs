@@ -9,7 +9,6 @@ use utoipa::ToSchema;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BankPosition {
     /// The bank's number.
-    #[schema(value_type = u8)]
     pub bank: BankId,
     /// Its deposits, returns included.
     pub deposited: u128,
@@ -22,7 +21,6 @@ pub struct BankPosition {
     /// Their number.
     pub unpaid_count: u64,
     /// Its issuance limit.
-    #[schema(value_type = u64)]
     pub limit: Amount,
     /// The largest deposit that it can make.
     pub remaining_limit: u128,

@@ -12,7 +12,6 @@ use utoipa::ToSchema;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct BankSettlement {
     /// The bank's number.
-    #[schema(value_type = u8)]
     pub bank: BankId,
     /// Its deposits in the period, returns included.
     pub deposited: u128,
@@ -28,10 +27,8 @@ pub struct BankSettlement {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct NetTransfer {
     /// The number of the bank that pays.
-    #[schema(value_type = u8)]
     pub payer: BankId,
     /// The number of the bank that receives.
-    #[schema(value_type = u8)]
     pub payee: BankId,
     /// The amount in minor units.
     pub amount: u128,

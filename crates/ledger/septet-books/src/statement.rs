@@ -1,12 +1,12 @@
 //! One bank's day as CSV, and as the ISO 20022 message camt.053.001.08.
 
 use crate::{
-    BankTotals, Day, Movement, MovementKind,
+    BankTotals, Day, Movement, MovementKind, Totals,
     day::to_timestamp,
     xml::{MessageWriter, check_amount, write_message},
 };
 use septet_crypto::{BankId, LedgerId};
-use septet_ledger::{Currency, Sequence};
+use septet_ledger::{Currency, Genesis, Sequence};
 use septet_table::{Cell, CsvWriter};
 use std::io::{self, Write};
 
@@ -56,6 +56,26 @@ pub struct Statement {
 }
 
 impl Statement {
+    /// Returns the statement of `bank` for the day of `last_time_ms`, which has led from `opening` to `closing`.
+    pub fn new(
+        genesis: &Genesis,
+        (bank, bank_name): (BankId, &str),
+        last_time_ms: u64,
+        opening: &Totals,
+        closing: &Totals,
+    ) -> Self {
+        Self {
+            ledger_id: genesis.get_ledger_id(),
+            currency: genesis.currency.clone(),
+            bank,
+            bank_name: bank_name.into(),
+            day: Day::from_time_ms(last_time_ms),
+            last_time_ms,
+            opening: opening.banks[bank.to_index()],
+            closing: closing.banks[bank.to_index()],
+        }
+    }
+
     /// Returns whether the day has ended, so that the statement no longer changes.
     pub fn is_final(&self) -> bool {
         self.last_time_ms + 1 >= self.day.get_end_ms()

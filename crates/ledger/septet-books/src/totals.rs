@@ -2,7 +2,7 @@
 
 use crate::{Movement, MovementKind, Posting, PostingEffect, UnpaidWithdrawal};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{Amount, BANK_COUNT, BankId};
+use septet_crypto::{Amount, BANK_COUNT};
 use septet_ledger::{
     Genesis, ReturnClaim, Sequence,
     view::{BookAction, BookEntry, BookPage, Issuance},
@@ -62,11 +62,10 @@ pub struct Totals {
 
 /// Books that differ from the totals of execution.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("the books of bank {bank} have {actual:?}, but execution has {expected:?}")]
+#[error("the books have {actual}, but execution has {expected}")]
 pub struct MismatchError {
-    bank: BankId,
-    actual: Issuance,
-    expected: Issuance,
+    actual: String,
+    expected: String,
 }
 
 impl Totals {
@@ -113,6 +112,7 @@ impl Totals {
                 to_effect(bank, unpaid.amount, MovementKind::Payout { reference: unpaid.reference })
             }
             BookAction::Limit { bank, limit } => PostingEffect::Limit { bank, limit },
+            BookAction::Seizure { amount } => PostingEffect::Seizure(amount),
             BookAction::Burn { amount } => PostingEffect::Burn(amount),
             BookAction::Order { order_id, kind } => PostingEffect::Order { order_id, kind },
         };
@@ -137,11 +137,16 @@ impl Totals {
         if page.next_sequence.0 < page.checkpoint.entry_count {
             return Ok(());
         }
-        BankId::ALL.into_iter().try_for_each(|bank| {
-            let BankTotals { limit, deposited, withdrawn, .. } = self.banks[bank.to_index()];
-            let (actual, expected) = (Issuance { limit, deposited, withdrawn }, page.issuance[bank.to_index()]);
-            if actual == expected { Ok(()) } else { Err(MismatchError { bank, actual, expected }) }
-        })
+        let issuance =
+            self.banks.map(|BankTotals { limit, deposited, withdrawn, .. }| Issuance { limit, deposited, withdrawn });
+        let (actual, expected) =
+            ((issuance, self.seized, self.burned), (page.issuance, page.hold_totals.seized, page.hold_totals.burned));
+        if actual == expected {
+            return Ok(());
+        }
+        let [actual, expected] = [actual, expected]
+            .map(|(issuance, seized, burned)| format!("{issuance:?}, {seized} seized and {burned} burned"));
+        Err(MismatchError { actual, expected })
     }
 }
 

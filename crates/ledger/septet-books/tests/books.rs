@@ -153,7 +153,7 @@ proptest! {
 
 fn create_statement() -> (Statement, Vec<StatementLine>) {
     let (mut books, genesis) = (TestBooks::new([10_000; _]), create_genesis(None));
-    let opening = books.books.totals.banks[0];
+    let opening = books.books.totals.clone();
     books.post_deposit(BANK_1, 1_000, None);
     let [paid, returned] = [2_500, 5].map(|amount| books.post_withdrawal(BANK_1, amount));
     books.post_action(BookAction::PayoutNote { bank: BANK_1, number: paid.sequence });
@@ -162,17 +162,8 @@ fn create_statement() -> (Statement, Vec<StatementLine>) {
         let deposit_reference = (sequence.0 == 7).then(|| "=1+1 <b>&\u{ffff}".into());
         Some(StatementLine { sequence, time_ms, movement: posting.get_movement()?, deposit_reference })
     });
-    let day = Day::from_time_ms(START_MS);
-    let statement = Statement {
-        ledger_id: genesis.get_ledger_id(),
-        currency: genesis.currency.clone(),
-        bank: BANK_1,
-        bank_name: "A & B".into(),
-        day,
-        last_time_ms: day.get_end_ms() - 1,
-        opening,
-        closing: books.books.totals.banks[0],
-    };
+    let last_time_ms = Day::from_time_ms(START_MS).get_end_ms() - 1;
+    let statement = Statement::new(&genesis, (BANK_1, "A & B"), last_time_ms, &opening, &books.books.totals);
     (statement, lines.collect())
 }
 

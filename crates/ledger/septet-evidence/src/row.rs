@@ -10,7 +10,7 @@ use septet_table::Cell;
 use serde::{Deserialize, Serialize};
 
 /// What an order discloses of one target.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(untagged)]
 pub enum Row {
     /// A row of a reveal order.

@@ -13,7 +13,7 @@ const FORMAT_VERSION: u8 = 1;
 
 /// An accepted operation's index in the ledger, from 0.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Sequence(pub u64);
 
 impl fmt::Display for Sequence {
@@ -66,7 +66,7 @@ pub enum CertificateError {
 }
 
 /// A leaf of the ledger's Merkle log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct LedgerEntry {
     /// The leaf's index.
     pub sequence: Sequence,

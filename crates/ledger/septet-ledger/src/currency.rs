@@ -5,7 +5,7 @@ use septet_crypto::Amount;
 use serde::{Deserialize, Serialize};
 
 /// The ledger's currency.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Currency {
     /// ISO 4217 code, such as `EUR`.

@@ -9,7 +9,7 @@ use std::fmt;
 
 /// The name by which an order's document identifies a target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(untagged)]
 pub enum TargetLabel {
     /// A payment, in a reveal order.

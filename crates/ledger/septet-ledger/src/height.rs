@@ -9,7 +9,7 @@ use std::{
 
 /// A block's index in the chain. Genesis has height 0. The difference of two heights is a number of blocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Height(pub u64);
 
 impl Height {

@@ -85,7 +85,7 @@ pub struct SeizureRow {
 }
 
 /// What execution did with one row.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum RowOutcome {
     /// The row has held, released or seized `amount`.
@@ -96,7 +96,7 @@ pub enum RowOutcome {
 
 /// Why a row has changed nothing. The snake-case variant names are stable error codes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RowRefusal {
     #[error("hold_id is not an active hold on the account")]

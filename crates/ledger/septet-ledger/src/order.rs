@@ -29,7 +29,7 @@ pub struct CaseReference {
 }
 
 /// Who may read the result of a reveal, identify or statement order.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Recipients {
     /// Banks that receive shares under their result keys.
     pub banks: BTreeSet<BankId>,
@@ -74,7 +74,7 @@ pub enum OrderAction {
 
 /// The kind of an [`OrderAction`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum OrderKind {
     Freeze,

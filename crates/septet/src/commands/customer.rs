@@ -1,6 +1,8 @@
 //! `septet customer`.
 
-use anyhow::Result;
+use std::path::PathBuf;
+
+use anyhow::{Context as _, Result};
 use clap::{Args, Subcommand};
 use septet_console::{
     model::{
@@ -10,7 +12,7 @@ use septet_console::{
     parse_account,
     time::format_time,
 };
-use septet_crypto::{AccountId, AccountKey, Address};
+use septet_crypto::{AccountId, AccountKey, Address, DecodeError};
 use septet_ledger::{PaymentReference, ReturnClaim, WithdrawalClaim};
 
 use super::console_access::{CredentialsOption, PageOptions, create_enum_parser, format_page};
@@ -70,10 +72,26 @@ enum Action {
         #[arg(long)]
         confirm_new_deposit: bool,
     },
+    /// Make up to 10000 deposits; repeating the command credits each once
+    DepositBatch {
+        /// A JSON file such as {"deposits": [{"reference": "T-1", "account_id": "...", "amount": 1250}]}, with amounts in
+        /// minor units
+        file: PathBuf,
+    },
+    /// List the deposits of a batch that needs a checker
+    ShowBatch {
+        /// The number that `customer requests` lists
+        request_number: u64,
+        #[command(flatten)]
+        page: PageOptions,
+    },
+    /// List the withdrawals that this bank owes, or find them by payment reference
+    Withdrawals(PageOptions),
     /// Record the payout of a withdrawal; pay the beneficiary only if this command succeeds
     PayOut {
-        /// The claim that the customer's wallet shows
-        claim: WithdrawalClaim,
+        /// The payment reference that `customer withdrawals` lists, or the claim that the customer's wallet shows
+        #[arg(value_parser = parse_withdrawal)]
+        withdrawal: NamedWithdrawal,
     },
     /// List recorded payouts, or find them by payment reference, beneficiary or amount
     Payouts(PageOptions),
@@ -117,6 +135,19 @@ enum Action {
 /// Returns the account that `text` names, and its address unless `text` is an account id.
 fn parse_payee(text: &str) -> Result<(AccountId, Option<Address>), String> {
     Ok((parse_account(text)?, text.parse().ok()))
+}
+
+#[derive(Clone)]
+enum NamedWithdrawal {
+    Reference(PaymentReference),
+    Claim(WithdrawalClaim),
+}
+
+fn parse_withdrawal(text: &str) -> Result<NamedWithdrawal, DecodeError> {
+    if text.to_lowercase().contains("septet") {
+        return text.parse().map(NamedWithdrawal::Claim);
+    }
+    text.parse().map(NamedWithdrawal::Reference)
 }
 
 fn describe_deposit(reference: &str, amount: &str) -> String {
@@ -173,7 +204,44 @@ impl CustomerCommand {
                 }
                 output.print(&deposit, text)
             }
-            Action::PayOut { claim } => {
+            Action::DepositBatch { file } => {
+                let record = client.make_deposit_batch(&septet_config::files::read_json(&file)?).await?;
+                let (count, repeat_count) =
+                    (record.deposits.len(), record.deposits.iter().filter(|item| item.is_repeat).count());
+                let total =
+                    currency.format_amount(record.deposits.iter().map(|item| u128::from(item.amount)).sum::<u128>());
+                let text = format!(
+                    "{count} deposits of {total} in all are committed. {repeat_count} of them were made earlier."
+                );
+                output.print(&record, text)
+            }
+            Action::ShowBatch { request_number, page } => {
+                let page = client.list_batch_deposits(request_number, &page.into()).await?;
+                let table = format_page(&page, ["ACCOUNT", "AMOUNT", "REFERENCE"], |deposit| {
+                    [deposit.account_id.to_string(), currency.format_amount(deposit.amount), deposit.reference.clone()]
+                });
+                output.print(&page, table)
+            }
+            Action::Withdrawals(options) => {
+                let page = client.list_unpaid_withdrawals(&options.into()).await?;
+                let table = format_page(&page, ["TIME", "WITHDRAWAL", "AMOUNT", "BENEFICIARY"], |record| {
+                    let beneficiary = record.beneficiary.clone().unwrap_or_else(|| UNKNOWN_TEXT.into());
+                    [
+                        format_time(record.time_ms),
+                        record.reference.to_string(),
+                        currency.format_amount(record.amount),
+                        beneficiary,
+                    ]
+                });
+                output.print(&page, table)
+            }
+            Action::PayOut { withdrawal } => {
+                let claim = match withdrawal {
+                    NamedWithdrawal::Claim(claim) => claim,
+                    NamedWithdrawal::Reference(reference) => client.get_withdrawal(reference).await?.claim.context(
+                        "the withdrawal has no claim that this bank can decrypt; ask the customer for the claim",
+                    )?,
+                };
                 let payout = client.pay_out_withdrawal(&claim).await?;
                 let amount = currency.format_amount(payout.amount);
                 output.print(&payout, describe_payout(&payout.reference.to_string(), &amount, &payout.beneficiary))
@@ -249,6 +317,7 @@ impl CustomerCommand {
                 let amount = currency.format_amount(*amount);
                 let mut text = match kind {
                     TransferKind::Deposit => describe_deposit(reference, &amount),
+                    TransferKind::DepositBatch => format!("The batch of {payee} and {amount} is committed."),
                     TransferKind::Payout => describe_payout(reference, &amount, payee),
                     TransferKind::Return => {
                         format!("Withdrawal {reference} of {amount} is returned to account {payee}.")

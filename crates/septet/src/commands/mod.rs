@@ -3,6 +3,7 @@
 mod audit;
 mod bank;
 mod book_report;
+mod books;
 mod ceremony;
 mod circuits;
 mod committee;
@@ -21,6 +22,7 @@ mod recovery;
 mod relay;
 mod replacement;
 mod resolution;
+mod service_account;
 mod wallet;
 
 use crate::{Cli, output::Output};
@@ -36,10 +38,14 @@ pub enum Command {
     Wallet(wallet::WalletCommand),
     /// Register a bank's customers, make deposits and pay out withdrawals
     Customer(customer::CustomerCommand),
+    /// Show the banks' positions, and download statements, payout files and events
+    Books(books::BooksCommand),
     /// Propose, approve and execute court orders
     Order(order::OrderCommand),
     /// Sign in to a bank's console, manage its officers and verify its audit log
     Officer(officer::OfficerCommand),
+    /// Give a program, such as a core banking system, narrow access to a bank's console
+    ServiceAccount(service_account::ServiceAccountCommand),
     /// Run a persistent test network of seven banks on this machine
     Devnet(devnet::DevnetCommand),
     /// Set up and run one bank
@@ -91,6 +97,8 @@ impl Command {
             Self::Demo => block_on(demo::run_demo(output)),
             Self::Wallet(command) => command.run(output),
             Self::Customer(command) => run_console_command(command.run(output)),
+            Self::Books(command) => run_console_command(command.run(output)),
+            Self::ServiceAccount(command) => run_console_command(command.run(output)),
             Self::Order(command) => run_console_command(command.run(output)),
             Self::Officer(command) => run_console_command(command.run(output)),
             Self::Devnet(command) => block_on(command.run(output)),

@@ -13,7 +13,7 @@ use septet_console::{
     ConsoleClient, Credentials, generate_totp_code,
     model::{
         AuditEntry, AuditHead, EXPORT_LOG_ACTION, IssuedToken, MISSING_ENTRIES_ACTION, NewOfficer, OfficerRole,
-        PENDING_REVOCATION_WARNING, PasswordChange, Secret, SignInRequest, TokenRequest,
+        PENDING_REVOCATION_WARNING, PasswordChange, Secret, SignInRequest, TokenRequest, format_scopes,
     },
     provision_officer,
     time::format_time,
@@ -54,7 +54,8 @@ enum Action {
     Confirm {
         /// The officer's username
         username: String,
-        /// The code that the console showed after enrollment. Get it from the officer in person
+        /// The code that the console showed after enrollment. Get it from the officer in person. For a service
+        /// account, it is the fingerprint, from the program's owner
         #[arg(long)]
         enrollment_code: String,
     },
@@ -63,7 +64,7 @@ enum Action {
         /// The officer's username
         username: String,
     },
-    /// Revoke an officer's credentials (administrator)
+    /// Revoke the credentials of an officer or a service account (administrator)
     Disable {
         /// The officer's username
         username: String,
@@ -90,13 +91,13 @@ struct OfficerOptions {
 }
 
 #[derive(Args)]
-struct ConsoleOptions {
+pub(super) struct ConsoleOptions {
     /// The console's base URL
     #[arg(long)]
-    url: String,
+    pub url: String,
     /// A PEM file with the issuer of the console's TLS certificate, if the system does not trust it
     #[arg(long, value_name = "FILE", value_parser = |path: &str| std::path::absolute(path))]
-    ca_certificate: Option<PathBuf>,
+    pub ca_certificate: Option<PathBuf>,
 }
 
 #[derive(Args)]
@@ -285,9 +286,18 @@ async fn list_officers(client: &ConsoleClient, output: Output) -> Result<()> {
     let officers = client.list_officers().await?;
     let rows = officers.iter().map(|officer| {
         let last_sign_in = officer.last_sign_in_ms.map_or_else(|| "never".into(), format_time);
-        [officer.username.clone(), officer.role.to_string(), officer.status.to_string(), last_sign_in]
+        let access = officer
+            .expires_ms
+            .map(|time_ms| format!("{} until {}", format_scopes(&officer.scopes), format_time(time_ms)));
+        [
+            officer.username.clone(),
+            officer.role.to_string(),
+            officer.status.to_string(),
+            last_sign_in,
+            access.unwrap_or_default(),
+        ]
     });
-    output.print(&officers, format_table(["USERNAME", "ROLE", "STATUS", "LAST SIGN-IN"], rows))
+    output.print(&officers, format_table(["USERNAME", "ROLE", "STATUS", "LAST SIGN-IN", "SCOPES"], rows))
 }
 
 impl GapOptions {

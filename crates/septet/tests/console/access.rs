@@ -62,6 +62,89 @@ async fn make_all_requests(client: &ConsoleClient) -> Vec<(&'static [OfficerRole
     ]
 }
 
+/// Makes each request that a scope permits, and returns that scope with its outcome.
+async fn make_scoped_requests(client: &ConsoleClient) -> Vec<(Scope, Option<ErrorCode>)> {
+    let (query, day) = (&PageQuery::default(), Day::from_time_ms(0));
+    let deposit = DepositRequest { reference: "1".into(), account_id: AccountId(1.into()), amount: Amount(1) };
+    let claim =
+        WithdrawalClaim { reference: "P1-00000000".parse().unwrap(), beneficiary: "A".into(), blinding: [0; 32] };
+    let payouts = PayoutFileQuery { start_ms: 0, end_ms: 1, debtor_account: "TESTUS33/1".into() };
+    let statement = client.download_daily_statement(day, StatementFormat::Csv, &mut sink()).await;
+    vec![
+        (Scope::ReadBooks, get_error_code(client.get_positions(MomentQuery::default()).await)),
+        (Scope::ReadBooks, get_error_code(statement)),
+        (Scope::ReadEvents, get_error_code(client.list_events(EventQuery::default()).await)),
+        (Scope::ReadOrders, get_error_code(client.list_orders(&OrderFilter::default(), query).await)),
+        (Scope::RegisterCustomers, get_error_code(client.register_customer(&create_registration(1)).await)),
+        (Scope::MakeDeposits, get_error_code(client.make_deposit(&deposit).await)),
+        (
+            Scope::MakeDeposits,
+            get_error_code(client.make_deposit_batch(&DepositBatch { deposits: vec![deposit] }).await),
+        ),
+        (Scope::MakePayouts, get_error_code(client.list_unpaid_withdrawals(query).await)),
+        (Scope::MakePayouts, get_error_code(client.get_withdrawal(claim.reference).await)),
+        (Scope::MakePayouts, get_error_code(client.pay_out_withdrawal(&claim).await)),
+        (Scope::ExportPayouts, get_error_code(client.download_payouts(&payouts, &mut sink()).await)),
+    ]
+}
+
+async fn check_service_accounts(consoles: &Consoles) {
+    let [administrator, auditor] = [Administrator, Auditor].map(|role| consoles.get_client(1, role));
+    for &scope in Scope::ALL {
+        let (client, fingerprint) = consoles.add_service_account(&scope.to_string(), &[scope]).await;
+        auditor.confirm_officer(&scope.to_string(), fingerprint).await.unwrap();
+        for (needed_scope, code) in make_scoped_requests(&client).await {
+            assert_eq!(
+                code == Some(ErrorCode::Forbidden),
+                needed_scope != scope,
+                "{scope} for {needed_scope}: {code:?}"
+            );
+        }
+    }
+
+    let (client, fingerprint) = consoles.add_service_account("core", Scope::ALL).await;
+    let confirm =
+        async |officer: &ConsoleClient, code: &str| get_error_code(officer.confirm_officer("core", code.into()).await);
+    assert_eq!(confirm(administrator, &fingerprint).await, Some(ErrorCode::Conflict));
+    assert_eq!(confirm(auditor, &fingerprint[..8]).await, Some(ErrorCode::InvalidInput));
+    assert_eq!(get_error_code(client.get_profile().await), Some(ErrorCode::Unauthenticated));
+    assert_eq!(confirm(auditor, &fingerprint).await, None);
+    // All scopes together permit three requests of a maker, one completion, three reads of orders, and the health.
+    let outcomes = make_all_requests(&client).await;
+    let permitted_roles =
+        outcomes.iter().filter(|(_, code)| *code != Some(ErrorCode::Forbidden)).map(|(roles, _)| roles.len());
+    assert_eq!(Vec::from_iter(permitted_roles), [1, 1, 1, 2, 3, 3, 3, 4]);
+
+    // It never gets a password, an invitation or a revocation that a restore would undo.
+    let sign_in = SignInRequest {
+        username: "core".into(),
+        password: fingerprint.clone().into(),
+        code: "123456".to_owned().into(),
+    };
+    assert_eq!(attempt_sign_in(consoles, 1, sign_in).await, Some(ErrorCode::Unauthenticated));
+    let invitation =
+        administrator.invite_officer(&NewOfficer { username: "program".into(), role: OfficerRole::Service }).await;
+    let refusals =
+        [invitation.map(drop), administrator.reset_officer("core").await.map(drop), client.revoke_token().await];
+    assert_eq!(refusals.map(get_error_code), [Some(ErrorCode::Conflict); 3]);
+    client.get_profile().await.unwrap();
+
+    let Credentials { console_url, api_token, .. } = read_credentials(consoles, 1, Administrator);
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    for (scopes, expected) in
+        [(vec!["read_books", "approve"], "unknown variant `approve`"), (vec![], "scopes is empty")]
+    {
+        let body = serde_json::json!({ "username": "program", "scopes": scopes, "fingerprint": Digest([7; 32]) });
+        let request = http.post(format!("{console_url}/api/v1/service-accounts")).bearer_auth(api_token.expose());
+        let error: septet_console::ConsoleError = request.json(&body).send().await.unwrap().json().await.unwrap();
+        assert!(error.code == ErrorCode::InvalidInput && error.message.contains(expected), "{error:?}");
+    }
+    assert!(auditor.list_officers().await.unwrap().iter().all(|officer| officer.username != "program"));
+    let entries = consoles.list_audit_entries(1).await;
+    let actions = entries.iter().filter(|entry| entry.subject == "core").map(|entry| entry.action.as_str());
+    assert_eq!(Vec::from_iter(actions), ["add_service_account", "confirm_officer"]);
+}
+
 fn read_credentials(consoles: &Consoles, bank: u8, role: OfficerRole) -> Credentials {
     Credentials::read(&Credentials::get_test_officer_path(&consoles.devnet.get_bank(to_bank(bank)).path, role)).unwrap()
 }
@@ -96,6 +179,7 @@ async fn refuses_each_role_the_requests_of_other_roles() {
     for (_, code) in make_all_requests(&other_banks_maker).await {
         assert_eq!(code, Some(ErrorCode::Unauthenticated));
     }
+    check_service_accounts(&consoles).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

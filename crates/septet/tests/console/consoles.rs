@@ -4,8 +4,11 @@ use std::{collections::BTreeMap, fs, path::PathBuf};
 
 use septet_config::BankDirectory;
 use septet_console::{
-    ConsoleClient, ErrorCode,
-    model::{AuditEntry, OfficerRole, OrderDetail, OrderRequest, OrderStatus, RegistrationRequest},
+    ConsoleClient, Credentials, ErrorCode,
+    model::{
+        AuditEntry, NewServiceAccount, OfficerRole, OrderDetail, OrderRequest, OrderStatus, RegistrationRequest, Scope,
+        Secret,
+    },
 };
 use septet_crypto::{AccountId, AccountKey, Amount, BankId, OrderId};
 use septet_devnet::{Cluster, Devnet, DevnetOptions, ProcessId};
@@ -83,6 +86,16 @@ impl Consoles {
 
     pub fn get_client(&self, bank: u8, role: OfficerRole) -> &ConsoleClient {
         &self.clients[to_bank(bank).to_index()][role as usize]
+    }
+
+    /// Creates a service account at bank 1, and returns its client and its fingerprint. It is not confirmed yet.
+    pub async fn add_service_account(&self, username: &str, scopes: &[Scope]) -> (ConsoleClient, String) {
+        let path = Credentials::get_test_officer_path(&self.devnet.banks[0].path, OfficerRole::Maker);
+        let credentials = Credentials { api_token: Secret::generate(32), ..Credentials::read(&path).unwrap() };
+        let fingerprint = credentials.api_token.compute_fingerprint();
+        let account = NewServiceAccount { username: username.into(), scopes: scopes.into(), fingerprint };
+        self.get_client(1, OfficerRole::Administrator).add_service_account(&account).await.unwrap();
+        (ConsoleClient::new(&credentials).unwrap(), fingerprint.to_string())
     }
 
     pub fn get_maker(&self, bank: u8) -> &ConsoleClient {

@@ -1,6 +1,7 @@
 //! The operator API and its commands on seven local banks. The web pages are tested in `tests/browser`.
 
 mod access;
+mod books;
 mod byzantine;
 mod commands;
 mod committees;

@@ -17,8 +17,12 @@ use crate::{
 const IBAN: &str = "DE02120300000000202051";
 
 pub fn run_wallet_command(consoles: &Consoles, arguments: &[&str]) -> Value {
+    run_named_wallet(consoles, "wallet", arguments)
+}
+
+pub fn run_named_wallet(consoles: &Consoles, name: &str, arguments: &[&str]) -> Value {
     let mut command = Command::new(EXECUTABLE);
-    command.args(["--json", "wallet", "--wallet", "wallet"]).args(arguments).current_dir(&consoles.devnet.path);
+    command.args(["--json", "wallet", "--wallet", name]).args(arguments).current_dir(&consoles.devnet.path);
     command.env("SEPTET_NETWORK", "network.json").env("SEPTET_WALLET_PASSPHRASE", "a test passphrase");
     let output = command.output().unwrap();
     assert!(output.status.success(), "{arguments:?}: {}", String::from_utf8_lossy(&output.stderr));

@@ -35,7 +35,7 @@ fn takes_no_item_from_a_row_with_an_excess_item() {
         let list = extract_list(text, Some("Recipient"));
         assert_eq!((get_items(&list), list_row_numbers(&list.invalid_rows)), (vec![2], vec![3]), "{text:?}");
     }
-    assert_eq!(get_items(&extract_list("Name,Sender,Recipient\nDoe, John,#3,#4", Some("Recipient"))), []);
+    assert_eq!(get_items(&extract_list("Name,Sender,Recipient\nDoe, John,#3,#4", Some("Recipient"))), [0u32; 0]);
 }
 
 #[test]

@@ -1,11 +1,11 @@
 //! The export and verification of the audit log.
 
-use axum::{
-    Json,
-    routing::{get, post},
-};
+use axum::Json;
 
-use super::{Caller, Routes};
+use super::{
+    Caller, Routes,
+    routes::{get, post},
+};
 use crate::{Result, model::*, service::ExportedFile};
 
 pub(super) fn create_routes() -> Routes {

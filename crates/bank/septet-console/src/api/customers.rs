@@ -1,8 +1,8 @@
 //! The registration and search of customers.
 
-use axum::{Json, routing::get};
+use axum::Json;
 
-use super::{Body, Caller, Routes};
+use super::{Body, Caller, Routes, routes::get};
 use crate::{Result, http::Query, model::*};
 
 pub(super) fn create_routes() -> Routes {

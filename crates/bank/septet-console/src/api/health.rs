@@ -1,8 +1,8 @@
 //! The consortium's health.
 
-use axum::{Json, routing::get};
+use axum::Json;
 
-use super::{Caller, Routes};
+use super::{Caller, Routes, routes::get};
 use crate::{Result, model::*};
 
 pub(super) fn create_routes() -> Routes {

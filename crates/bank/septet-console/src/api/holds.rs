@@ -1,13 +1,12 @@
 //! Signed batches, the rows of hold, lift and seizure orders, and the active holds.
 
-use axum::{
-    Json,
-    extract::{DefaultBodyLimit, Request},
-    routing::{get, post},
-};
+use axum::{Json, extract::DefaultBodyLimit};
 use septet_crypto::OrderId;
 
-use super::{Caller, Routes};
+use super::{
+    Caller, OrderBody, Routes,
+    routes::{get, post},
+};
 use crate::{
     Result,
     http::{MAX_UPLOAD_BYTES, Path, Query},
@@ -24,13 +23,13 @@ pub(super) fn create_routes() -> Routes {
         .route("/holds", get(list_holds))
 }
 
-async fn preview_batch(caller: Caller, request: Request) -> Result<Json<OrderPreview>> {
-    let request = caller.read_order_request::<BatchRequest>(request).await?.into_order_request()?;
+async fn preview_batch(caller: Caller, OrderBody(batch): OrderBody<BatchRequest>) -> Result<Json<OrderPreview>> {
+    let request = batch.into_order_request()?;
     Ok(Json(caller.console.intake.preview_order(&caller.officer, &request).await?.preview))
 }
 
-async fn propose_batch(caller: Caller, request: Request) -> Result<Json<OrderRecord>> {
-    let request = caller.read_order_request::<BatchRequest>(request).await?.into_order_request()?;
+async fn propose_batch(caller: Caller, OrderBody(batch): OrderBody<BatchRequest>) -> Result<Json<OrderRecord>> {
+    let request = batch.into_order_request()?;
     let prepared = caller.console.intake.prepare_order(&caller.officer, &request).await?;
     let confirmations =
         ListConfirmations { exclude_invalid_rows: request.exclude_invalid_rows, accept_ambiguities: false };

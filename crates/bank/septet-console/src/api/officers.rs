@@ -1,13 +1,11 @@
 //! Sign-in and the management of officers.
 
-use axum::{
-    Json,
-    extract::State,
-    http::HeaderMap,
-    routing::{get, post},
-};
+use axum::{Json, extract::State, http::HeaderMap};
 
-use super::{Body, Caller, Routes, get_bearer_token};
+use super::{
+    Body, Caller, Routes, get_bearer_token,
+    routes::{get, post},
+};
 use crate::{
     Result,
     http::{ConsoleState, Path},
@@ -22,6 +20,7 @@ pub(super) fn create_routes() -> Routes {
         .route("/password", post(change_password))
         .route("/profile", get(get_profile))
         .route("/officers", get(list_officers).post(invite_officer))
+        .route("/service-accounts", post(add_service_account))
         .route("/officers/{username}/confirm", post(confirm_officer))
         .route("/officers/{username}/reset", post(reset_officer))
         .route("/officers/{username}/disable", post(disable_officer))
@@ -55,6 +54,10 @@ async fn list_officers(caller: Caller) -> Result<Json<Vec<OfficerRecord>>> {
 
 async fn invite_officer(caller: Caller, Body(request): Body<NewOfficer>) -> Result<Json<IssuedToken>> {
     caller.console.officers.invite_officer(&caller.officer, &request, Secret::generate(TOKEN_BYTES)).map(Json)
+}
+
+async fn add_service_account(caller: Caller, Body(account): Body<NewServiceAccount>) -> Result<Json<()>> {
+    caller.console.officers.add_service_account(&caller.officer, &account).map(Json)
 }
 
 async fn confirm_officer(

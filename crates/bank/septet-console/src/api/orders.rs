@@ -1,13 +1,12 @@
 //! The entry of orders, and decisions on them.
 
-use axum::{
-    Json,
-    extract::{DefaultBodyLimit, Request},
-    routing::{get, post},
-};
+use axum::{Json, extract::DefaultBodyLimit};
 use septet_crypto::OrderId;
 
-use super::{Body, Caller, Routes};
+use super::{
+    Body, Caller, OrderBody, Routes,
+    routes::{get, post},
+};
 use crate::{
     Result,
     http::{MAX_UPLOAD_BYTES, Path, Query},
@@ -27,13 +26,11 @@ pub(super) fn create_routes() -> Routes {
         .route("/orders/{order_id}/withdraw", post(withdraw_order))
 }
 
-async fn preview_order(caller: Caller, request: Request) -> Result<Json<OrderPreview>> {
-    let request: OrderRequest = caller.read_order_request(request).await?;
+async fn preview_order(caller: Caller, OrderBody(request): OrderBody<OrderRequest>) -> Result<Json<OrderPreview>> {
     Ok(Json(caller.console.intake.preview_order(&caller.officer, &request).await?.preview))
 }
 
-async fn propose_order(caller: Caller, request: Request) -> Result<Json<OrderRecord>> {
-    let request: OrderRequest = caller.read_order_request(request).await?;
+async fn propose_order(caller: Caller, OrderBody(request): OrderBody<OrderRequest>) -> Result<Json<OrderRecord>> {
     let prepared = caller.console.intake.prepare_order(&caller.officer, &request).await?;
     let OrderRequest { exclude_invalid_rows, accept_ambiguities, .. } = request;
     let confirmations = ListConfirmations { exclude_invalid_rows, accept_ambiguities };

@@ -1,9 +1,9 @@
 //! The results and files of orders.
 
-use axum::{Json, routing::get};
+use axum::Json;
 use septet_crypto::OrderId;
 
-use super::{Caller, Routes};
+use super::{Caller, Routes, routes::get};
 use crate::{
     Result,
     http::{Path, Query},

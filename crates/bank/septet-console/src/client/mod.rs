@@ -1,5 +1,6 @@
 //! A typed client of the operator API.
 
+mod books;
 mod holds;
 
 use std::{io::Write, path::Path, time::Duration};

@@ -13,7 +13,7 @@ pub const MISSING_ENTRIES_ACTION: &str = "detect_missing_entries";
 pub const EXPORT_LOG_ACTION: &str = "export_audit_log";
 
 /// One action of an officer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct AuditEntry {
     /// The entry's number, from 1.
@@ -47,7 +47,7 @@ impl AuditEntry {
 pub struct BrokenChain(pub u64);
 
 /// The end of a log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct AuditHead {
     /// Number of entries.
     pub entry_count: u64,
@@ -94,7 +94,7 @@ impl AuditHead {
 }
 
 /// The end that a log had when an anchor fixed it on the ledger.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct AnchoredHead {
     /// The end of the log.
     pub head: AuditHead,
@@ -110,7 +110,7 @@ impl std::fmt::Display for AnchoredHead {
 }
 
 /// The result of checking a console's log, all of whose entries are unchanged, in order and signed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct AuditVerification {
     /// The end of the log.
     pub head: AuditHead,

@@ -11,7 +11,7 @@ use super::define_text_enum;
 use crate::time::format_time;
 
 /// Registers an account. Repeating the request returns the same account.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RegistrationRequest {
     /// The key that the customer's wallet shows.
@@ -21,7 +21,7 @@ pub struct RegistrationRequest {
 }
 
 /// The optional inputs of a registration.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(default)]
 pub struct RegistrationOptions {
     /// Opens the account although the identity number has a frozen one.
@@ -49,7 +49,7 @@ define_text_enum! {
 }
 
 /// An account at this bank.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct CustomerAccount {
     /// The account.
     pub account_id: AccountId,
@@ -64,7 +64,7 @@ pub struct CustomerAccount {
 }
 
 /// Issues money to an account at this bank.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct DepositRequest {
     /// The bank's unique reference for the deposit. Repeating a request with the same reference deposits once.
@@ -76,7 +76,7 @@ pub struct DepositRequest {
 }
 
 /// The optional inputs of a deposit.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(default)]
 pub struct DepositOptions {
     /// The deposit repeats none of the account's deposits whose references the console cannot know.
@@ -87,7 +87,7 @@ pub struct DepositOptions {
 }
 
 /// A deposit that the bank has signed.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct DepositRecord {
     /// The bank's reference.
     pub reference: String,
@@ -108,7 +108,7 @@ pub struct DepositRecord {
 }
 
 /// Records the payout of a withdrawal.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PayoutRequest {
     /// The claim that the customer's wallet shows.
@@ -116,7 +116,7 @@ pub struct PayoutRequest {
 }
 
 /// The bank's authorization to pay a withdrawal to its beneficiary.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Payout {
     /// The withdrawal.
     pub reference: PaymentReference,
@@ -139,7 +139,7 @@ pub struct Payout {
 }
 
 /// Asks a checker to return a withdrawal to the account that made it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ReturnRequest {
     /// The claim that `septet wallet return-claim` prints.
@@ -150,7 +150,7 @@ pub struct ReturnRequest {
 }
 
 /// An approved return of a withdrawal.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct ReturnRecord {
     /// The withdrawal.
     pub reference: PaymentReference,
@@ -181,7 +181,7 @@ define_text_enum! {
 }
 
 /// An authorized payout that was interrupted, or that the console knows only from the ledger.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct OpenPayout {
     /// The withdrawal.
     pub reference: PaymentReference,
@@ -210,7 +210,7 @@ define_text_enum! {
 }
 
 /// Completes an open payout.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PayoutCompletion {
     /// A checker's finding, which an uncertain payout needs and any other refuses.
@@ -235,17 +235,19 @@ define_text_enum! {
         Payout,
         /// Into the ledger again, after a withdrawal that cannot be paid out.
         Return,
+        /// Into the ledger, as many deposits.
+        DepositBatch,
     }
 }
 
 /// What a deposit, a payout or a return does.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Transfer {
     /// Which of these it is.
     pub kind: TransferKind,
-    /// The bank's reference for a deposit, or the payment reference of a withdrawal.
+    /// The bank's reference for a deposit, the payment reference of a withdrawal, or the hash of a batch.
     pub reference: String,
-    /// The account id of a deposit or a return, or the beneficiary of a payout.
+    /// The account id of a deposit or a return, the beneficiary of a payout, or the size of a batch.
     pub payee: String,
     /// The amount.
     pub amount: Amount,
@@ -258,7 +260,7 @@ impl From<Payout> for Transfer {
 }
 
 /// A transfer that needs a checker.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct TransferRequest {
     /// Identifies the request. A number is never reused.
     pub request_number: u64,
@@ -280,6 +282,7 @@ impl TransferRequest {
         let Self { request_number, transfer: Transfer { kind, .. }, .. } = self;
         let cause = self.earlier_rejection.as_ref().map(|rejection| format!("; {rejection}, with the same reference"));
         let cause = cause.unwrap_or_default();
+        let kind = kind.to_string().replace('_', " ");
         format!("the {kind} is stored as request {request_number}, and takes effect when a checker approves it{cause}")
     }
 
@@ -306,7 +309,7 @@ define_text_enum! {
 }
 
 /// The final decision on a [`TransferRequest`].
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct RequestDecision {
     /// The request.
     pub request_number: u64,
@@ -326,7 +329,7 @@ impl fmt::Display for RequestDecision {
 }
 
 /// The result of an approval.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct TransferApproval {
     /// The transfer, which has taken effect.
     #[serde(flatten)]

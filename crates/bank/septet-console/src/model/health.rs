@@ -5,7 +5,7 @@ use septet_ledger::Height;
 use serde::{Deserialize, Serialize};
 
 /// The state of the ledger and of the seven banks.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct ConsortiumHealth {
     /// Operations per second over the last 10 seconds, or `None` if this bank saw fewer than two new checkpoints.
     pub operations_per_second: Option<f64>,
@@ -16,7 +16,7 @@ pub struct ConsortiumHealth {
 }
 
 /// The state of one bank.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct BankHealth {
     /// The bank.
     pub bank: BankId,
@@ -50,7 +50,7 @@ impl BankHealth {
 }
 
 /// The workers of one bank, as its console sees them.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct WorkerHealth {
     /// Number of workers that are connected to the bank's console.
     pub connected_count: u32,
@@ -59,7 +59,7 @@ pub struct WorkerHealth {
 }
 
 /// What a validator reports of itself.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct ValidatorHealth {
     /// Whether it has caught up with the ledger.
     pub is_ready: bool,

@@ -15,13 +15,14 @@ pub fn has_rows(kind: OrderKind) -> bool {
 }
 
 /// A court's signed batch as a maker submits it. The batch itself states the court, the case and the terms.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct BatchRequest {
     /// The name of the file.
     pub file_name: String,
     /// The file from `septet audit sign-batch`, in Base64.
     #[serde(with = "base64_bytes")]
+    #[schema(value_type = String, content_encoding = "base64")]
     pub batch: Vec<u8>,
     /// When the batch was served on the bank. The default is now.
     pub served_ms: Option<u64>,
@@ -54,7 +55,7 @@ impl BatchRequest {
 }
 
 /// The terms, the totals and the first rows of a hold, lift or seizure order.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct RowSummary {
     /// What the order does.
     pub terms: HoldTerms,
@@ -65,7 +66,7 @@ pub struct RowSummary {
 }
 
 /// What a hold has caught, which is the most that a seizure may take.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(tag = "status", rename_all = "snake_case")]
 pub enum CaughtAmount {
     /// This bank has decrypted the account's balance.
@@ -82,7 +83,7 @@ pub enum CaughtAmount {
 }
 
 /// An active hold.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct HoldState {
     /// The hold.
     pub hold_id: HoldId,
@@ -99,7 +100,7 @@ pub struct HoldState {
 }
 
 /// A row of a hold, lift or seizure order.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct RowResult {
     /// The row and its outcome.
     #[serde(flatten)]
@@ -109,7 +110,7 @@ pub struct RowResult {
 }
 
 /// Selects active holds by exactly one of its fields.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct HoldFilter {
     /// The holds on this account.
     pub account: Option<AccountId>,

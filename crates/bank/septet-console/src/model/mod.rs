@@ -1,16 +1,21 @@
 //! The requests and responses of the operator API. Times are Unix milliseconds and amounts are minor units.
 
 mod audit;
+mod books;
 mod customer;
+mod deposit_batch;
 mod health;
 mod hold;
 mod officer;
 mod order;
 mod order_status;
 mod result;
+mod service_account;
 
 pub use audit::*;
+pub use books::*;
 pub use customer::*;
+pub use deposit_batch::*;
 pub use health::*;
 pub use hold::*;
 pub use officer::*;
@@ -18,6 +23,7 @@ pub use order::*;
 pub use order_status::*;
 pub use result::*;
 use serde::{Deserialize, Serialize};
+pub use service_account::*;
 
 /// Number of items in a page, unless the query sets a limit.
 pub const DEFAULT_PAGE_SIZE: usize = 50;
@@ -26,16 +32,18 @@ pub const MAX_PAGE_SIZE: usize = 100_000;
 
 /// Defines a fieldless enum whose JSON, `Display` and `FromStr` forms are its variant names in snake case.
 macro_rules! define_text_enum {
-    ($(#[$attribute:meta])* $name:ident { $($(#[$variant_attribute:meta])* $variant:ident,)* }) => {
+    ($(#[$attribute:meta])* $name:ident { $($(#[$variant_attribute:meta])* $variant:ident,)* }
+     $(unlisted { $(#[$unlisted_attribute:meta])* $unlisted:ident, })?) => {
         $(#[$attribute])*
-        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, ::serde::Serialize, ::serde::Deserialize)]
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, ::serde::Serialize, ::serde::Deserialize, ::utoipa::ToSchema)]
         #[serde(rename_all = "snake_case")]
         pub enum $name {
             $($(#[$variant_attribute])* $variant,)*
+            $($(#[$unlisted_attribute])* $unlisted,)?
         }
 
         impl $name {
-            /// Every variant.
+            /// Every variant that a form or a command offers.
             #[allow(dead_code, reason = "not every enum is listed")]
             pub const ALL: &[Self] = &[$(Self::$variant),*];
         }
@@ -63,7 +71,7 @@ pub fn parse_text<T: serde::de::DeserializeOwned>(text: &str) -> Result<T, serde
 }
 
 /// Selects a page of a searchable list.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(default)]
 pub struct PageQuery {
     /// The search text. Empty text matches every item.
@@ -105,9 +113,10 @@ impl PageQuery {
 }
 
 /// Consecutive items of a list.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Page<T> {
     /// The items of this page.
+    #[schema(inline)]
     pub items: Vec<T>,
     /// Number of items in all pages.
     pub total_count: usize,

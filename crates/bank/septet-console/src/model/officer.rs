@@ -7,7 +7,7 @@ use septet_ledger::Currency;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
-use super::define_text_enum;
+use super::{Scope, define_text_enum};
 
 define_text_enum! {
     /// The one role of an officer. It never changes, so no account can both review and approve an order.
@@ -21,10 +21,15 @@ define_text_enum! {
         /// Manages officers, and reads no orders.
         Administrator,
     }
+    unlisted {
+        /// A program, which has only the permissions of its scopes.
+        Service,
+    }
 }
 
 /// A password, token or TOTP secret. It is zeroized when dropped and redacted in `Debug` output.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize, utoipa::ToSchema)]
+#[schema(value_type = String)]
 pub struct Secret(Zeroizing<String>);
 
 impl Secret {
@@ -54,7 +59,7 @@ impl fmt::Debug for Secret {
 }
 
 /// The two factors of a sign-in.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct SignInRequest {
     /// The username, in either letter case.
     pub username: String,
@@ -65,7 +70,7 @@ pub struct SignInRequest {
 }
 
 /// Changes the password of the authenticated officer.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PasswordChange {
     /// The current password.
@@ -77,7 +82,7 @@ pub struct PasswordChange {
 }
 
 /// Asks for a long-lived API token.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct TokenRequest {
     /// Both factors, so that a stolen session cannot extend itself.
     #[serde(flatten)]
@@ -87,7 +92,7 @@ pub struct TokenRequest {
 }
 
 /// A secret that the console shows once and stores only as a hash.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct IssuedToken {
     /// The bearer token.
     pub token: Secret,
@@ -96,7 +101,7 @@ pub struct IssuedToken {
 }
 
 /// The authenticated officer and the bank.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Profile {
     /// The officer's username.
     pub username: String,
@@ -116,14 +121,14 @@ pub const PENDING_REVOCATION_WARNING: &str = "The ledger has not yet recorded a 
     the console's disk would undo it. The console keeps submitting it, which needs this bank's worker and five banks.";
 
 /// The activation of an officer who has enrolled.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct OfficerConfirmation {
-    /// The code that the console showed the officer after enrollment.
+    /// The code that the console showed the officer after enrollment, or the fingerprint of a service account.
     pub enrollment_code: String,
 }
 
 /// An officer to create.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct NewOfficer {
     /// 1 to 64 ASCII letters, digits or `.-_@`.
     pub username: String,
@@ -146,7 +151,7 @@ define_text_enum! {
 }
 
 /// An officer as an administrator sees it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct OfficerRecord {
     /// The username.
     pub username: String,
@@ -158,6 +163,10 @@ pub struct OfficerRecord {
     pub inviter: Option<String>,
     /// The last successful sign-in.
     pub last_sign_in_ms: Option<u64>,
+    /// The scopes of a service account.
+    pub scopes: Vec<Scope>,
+    /// The end of the validity of a service account's token.
+    pub expires_ms: Option<u64>,
 }
 
 /// Returns `username` in lower case, or an error unless it has 1 to 64 ASCII letters, digits or `.-_@`.

@@ -48,7 +48,7 @@ pub(super) mod base64_bytes {
 }
 
 /// A court order as a maker enters it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct OrderRequest {
     /// What the order does.
@@ -69,10 +69,12 @@ pub struct OrderRequest {
     pub document_name: String,
     /// The court's document, in Base64.
     #[serde(with = "base64_bytes")]
+    #[schema(value_type = String, content_encoding = "base64")]
     pub document: Vec<u8>,
     /// A text, CSV or XLSX file in Base64: payment references, accounts, or the id of the freeze to lift. A hold, a
     /// lift of holds or a seizure has a CSV, XLSX or JSON list of rows.
     #[serde(with = "base64_bytes")]
+    #[schema(value_type = String, content_encoding = "base64")]
     pub targets: Vec<u8>,
     /// The column to read, if several contain targets.
     pub column: Option<String>,
@@ -142,7 +144,7 @@ pub fn has_result(kind: OrderKind) -> bool {
 }
 
 /// A row of the target file that adds no target, or that is ambiguous.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct RowReport {
     /// The row's position, such as `row 12`.
     pub location: String,
@@ -153,7 +155,7 @@ pub struct RowReport {
 }
 
 /// An earlier order that names some of the same targets, or has the same document.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Overlap {
     /// The earlier order.
     pub order: OrderRecord,
@@ -164,7 +166,7 @@ pub struct Overlap {
 }
 
 /// A valid target of a list.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct TargetRow {
     /// The first row that names the target.
     pub location: String,
@@ -173,7 +175,7 @@ pub struct TargetRow {
 }
 
 /// What an [`OrderRequest`] would propose.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct OrderPreview {
     /// Number of distinct valid targets.
     pub target_count: usize,
@@ -199,7 +201,7 @@ pub struct OrderPreview {
 }
 
 /// An order as the queue lists it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct OrderRecord {
     /// The hash of the order's content, which approvals sign.
     pub order_id: OrderId,
@@ -289,7 +291,7 @@ define_text_enum! {
 }
 
 /// One bank's part in an order.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct BankParticipation {
     /// The bank.
     pub bank: BankId,
@@ -324,7 +326,7 @@ define_text_enum! {
 }
 
 /// The state of the decryption of a result.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct CollectionProgress {
     /// Number of verified plaintext rows.
     pub row_count: usize,
@@ -335,7 +337,7 @@ pub struct CollectionProgress {
 }
 
 /// An order with each bank's decision.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct OrderDetail {
     /// The order.
     pub order: OrderRecord,
@@ -346,7 +348,7 @@ pub struct OrderDetail {
 }
 
 /// What the other orders and this bank's ledger add to an order.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct OrderReview {
     /// The ambiguities of the court's list that the proposer's maker has accepted.
     #[serde(default)]
@@ -395,7 +397,7 @@ define_text_enum! {
 }
 
 /// Restricts the queue.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(default)]
 pub struct OrderFilter {
     /// The predefined selection.
@@ -407,7 +409,7 @@ pub struct OrderFilter {
 }
 
 /// Orders to review (as a maker) or to approve (as a checker).
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ApprovalRequest {
     /// At most [`MAX_BULK_APPROVALS`] orders.
@@ -415,7 +417,7 @@ pub struct ApprovalRequest {
 }
 
 /// The outcome for one order of an [`ApprovalRequest`].
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct ApprovalOutcome {
     /// The order.
     pub order_id: OrderId,
@@ -424,7 +426,7 @@ pub struct ApprovalOutcome {
 }
 
 /// The reason for a rejection or a withdrawal, which the other banks see.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct ReasonRequest {
     /// 1 to 500 bytes.
     pub reason: String,

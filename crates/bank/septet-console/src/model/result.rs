@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::define_text_enum;
 
 /// The revealed payments of one account. Payments to itself count only toward `withdrawn_amount`.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct CounterpartyTotal {
     /// The account.
     pub account_id: AccountId,

@@ -7,6 +7,7 @@
 
 pub(crate) mod audit;
 pub(crate) mod banks;
+pub(crate) mod books;
 pub(crate) mod customers;
 mod environment;
 mod exported_file;
@@ -41,6 +42,7 @@ use tokio::sync::SetOnce;
 use self::{
     audit::AuditLog,
     banks::Banks,
+    books::Books,
     customers::Customers,
     environment::Environment,
     health::Health,
@@ -83,6 +85,7 @@ pub(crate) struct Console {
     pub receipts: Arc<Receipts>,
     pub customers: Arc<Customers>,
     pub transfers: Arc<Transfers>,
+    pub books: Arc<Books>,
     pub order_store: Arc<OrderStore>,
     pub holds: Arc<Holds>,
     pub results: Arc<Results>,
@@ -109,6 +112,7 @@ impl Console {
             let customers = Customers::new(&environment, &ledger, &operations, &audit_log, &receipts);
             let transfers =
                 Transfers::new(&environment, &banks, &ledger, &operations, &audit_log, &receipts, &customers);
+            let books = Books::new(&environment, &banks, &ledger, &audit_log);
             let order_store = OrderStore::new(&environment);
             let holds = Holds::new(&environment, &ledger, &operations, &audit_log, &order_store);
             let results = Results::new(&environment, &banks, &ledger, &operations, &audit_log, &order_store, &holds);
@@ -135,6 +139,7 @@ impl Console {
                 receipts,
                 customers,
                 transfers,
+                books,
                 order_store,
                 holds,
                 results,
@@ -160,6 +165,7 @@ impl Console {
         self.tasks.spawn_task(self.audit_log.clone().run_anchor_loop(anchor_delay));
         self.tasks.spawn_task(self.officers.clone().follow_token_times());
         self.tasks.spawn_task(self.receipts.clone().run_receipt_loop());
+        self.tasks.spawn_task(self.books.clone().follow_ledger());
         self.order_store.resume_indexing()?;
         self.results.resume_collections()?;
         self.operations.resume_submissions()?;

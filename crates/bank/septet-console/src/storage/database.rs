@@ -95,6 +95,13 @@ impl Database {
         Ok(Self { path, key: key.clone(), writer: FairMutex::new(writer), idle_readers: Mutex::default() })
     }
 
+    /// Creates an empty records database in `directory`.
+    #[cfg(test)]
+    pub fn create_test_records(directory: &Path) -> Self {
+        Self::open(directory.join("records.sqlite"), &DatabaseKey::new([1; 32]), super::migration::RECORDS_STEPS)
+            .unwrap()
+    }
+
     /// Closes the database, and fails unless its file is then complete without the write-ahead log.
     pub fn close(self) -> anyhow::Result<()> {
         drop(self.idle_readers);

@@ -110,7 +110,7 @@ async fn show_customers(session: Session, Query(query): Query<PageQuery>) -> Res
     let page = session.console.customers.find_customers(&session.officer, &query)?;
     let list = render_account_list(&session, &query, &page, "This bank has not registered any customer yet.").await;
     let actions = html! {
-        @if session.officer.has_permission(Permission::ServeCustomers) {
+        @if session.officer.has_permission(Permission::RegisterCustomers) {
             a.button.primary href="/customers/new" { "Register a customer" }
         }
     };

@@ -80,7 +80,7 @@ pub(super) fn render_deposits(
         }
     };
     Ok(html! {
-        @if session.officer.has_permission(Permission::ServeCustomers) {
+        @if session.officer.has_permission(Permission::MakeDeposits) {
             form.card method="post" {
                 h2 { "Make a deposit" }
                 (session.render_csrf_field())

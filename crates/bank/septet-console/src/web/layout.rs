@@ -12,6 +12,7 @@ const SECTIONS: &[(&str, &str, Option<Permission>)] = &[
     ("/customers", "Customers", Some(Permission::ViewCustomers)),
     ("/payouts", "Withdrawals", Some(Permission::ViewCustomers)),
     ("/transfer-requests", "Transfer requests", Some(Permission::ViewCustomers)),
+    ("/books", "Books", Some(Permission::ViewPositions)),
     ("/audit-log", "Audit log", Some(Permission::ViewAuditLog)),
     ("/officers", "Officers", Some(Permission::ConfirmOfficers)),
     ("/consortium", "Consortium", None),

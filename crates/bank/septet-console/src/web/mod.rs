@@ -1,8 +1,10 @@
 //! The officers' web pages. They are rendered on the server, and work without JavaScript except for live updates.
 
 mod audit_log;
+mod books;
 mod components;
 mod customers;
+mod deposit_batches;
 mod deposits;
 mod enrollment;
 mod form;
@@ -22,6 +24,7 @@ mod returns;
 mod session;
 mod sign_in;
 mod transfers;
+mod withdrawals;
 
 use std::sync::Arc;
 
@@ -75,6 +78,9 @@ pub(crate) fn create_router(console: Arc<Console>) -> Routes {
         .merge(open_payouts::create_routes())
         .merge(returns::create_routes())
         .merge(transfers::create_routes())
+        .merge(deposit_batches::create_routes())
+        .merge(withdrawals::create_routes())
+        .merge(books::create_routes())
         .merge(health::create_routes())
         .merge(audit_log::create_routes())
         .merge(officers::create_routes())

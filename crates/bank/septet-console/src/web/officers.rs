@@ -18,7 +18,8 @@ use crate::{
     ConsoleError, ErrorCode, Result,
     http::Path,
     model::{
-        NewOfficer, OfficerRecord, OfficerRole, OfficerStatus, PENDING_REVOCATION_WARNING, Secret, normalize_username,
+        NewOfficer, OfficerRecord, OfficerRole, OfficerStatus, PENDING_REVOCATION_WARNING, Secret, format_scopes,
+        normalize_username,
     },
     service::{Permission, officers::TOKEN_BYTES},
     time::format_time,
@@ -43,6 +44,7 @@ fn describe_role(role: OfficerRole) -> &'static str {
         OfficerRole::Checker => "Approves orders, deposits and payouts",
         OfficerRole::Auditor => "Reads orders and the log, confirms officers",
         OfficerRole::Administrator => "Manages officers",
+        OfficerRole::Service => "A program, which has only its scopes",
     }
 }
 
@@ -138,23 +140,35 @@ fn load_officer(session: &Session, username: &str) -> Result<OfficerRecord> {
 
 async fn show_officer(session: Session, Path(username): Path<String>) -> Result<Markup> {
     let officer = load_officer(&session, &username)?;
+    let is_service = officer.role == OfficerRole::Service;
     let actions = [
         ("reset", "Reset credentials", "For a lost password or phone. Issues a new invitation."),
         ("disable", "Disable account", "For an officer who leaves or changes role. The audit log keeps the name."),
     ];
     let content = html! {
         p.lead { (capitalize(officer.role)) ", " (officer.status) }
+        @if is_service {
+            dl.card.details {
+                dt { "Scopes" } dd { (format_scopes(&officer.scopes)) }
+                dt { "Token valid until" } dd { (officer.expires_ms.map_or_else(|| "No valid token".into(), format_time)) }
+            }
+        }
         @if officer.status == OfficerStatus::Unconfirmed && officer.inviter.as_ref() != Some(&session.officer.username) {
             form.card method="post" action={ "/officers/" (username) "/confirm" } {
                 (session.render_csrf_field())
-                p { "Ask this person directly whether they set up the account themselves, and hold no other." }
-                (Fields::default().create_input("enrollment_code", "Enrollment code")
-                    .with_hint("The console showed it to them when they set up the account."))
+                @if is_service {
+                    p { "Ask the owner of this program directly for its fingerprint, and whether it needs each scope." }
+                    (Fields::default().create_input("enrollment_code", "Fingerprint"))
+                } @else {
+                    p { "Ask this person directly whether they set up the account themselves, and hold no other." }
+                    (Fields::default().create_input("enrollment_code", "Enrollment code")
+                        .with_hint("The console showed it to them when they set up the account."))
+                }
                 button.primary { "Confirm account" }
             }
         }
         @if session.officer.has_permission(Permission::ManageOfficers) && username != session.officer.username { .columns {
-            @for (action, label, description) in actions {
+            @for (action, label, description) in actions.into_iter().filter(|action| !is_service || action.0 != "reset") {
                 .card {
                     p { (description) }
                     a.button.danger href={ "/officers/" (username) "/" (action) } { (label) }
@@ -192,6 +206,7 @@ async fn show_reset(session: Session, Path(username): Path<String>) -> Result<Ma
 
 async fn show_disabling(session: Session, Path(username): Path<String>) -> Result<Markup> {
     let consequence = match session.console.officers.check_reset(&session.officer, &username) {
+        _ if load_officer(&session, &username)?.role == OfficerRole::Service => "The program then needs a new account.",
         Ok(_) => "A reset brings the account back.",
         Err(_) => "Nobody is then left to confirm your invitations, until the operator provisions an auditor.",
     };

@@ -15,6 +15,7 @@ use super::{
     returns::RETURNS_PATH,
     session::Session,
     transfers::{render_completion_page, render_officers, render_request_page, render_transfer},
+    withdrawals::UNPAID_PATH,
 };
 use crate::{
     ConsoleError, ErrorCode, Result,
@@ -55,7 +56,7 @@ fn render_payouts(
     let content = html! {
         (render_error(error))
         (render_open_payout_notice(session)?)
-        @if session.officer.has_permission(Permission::ServeCustomers) {
+        @if session.officer.has_permission(Permission::MakePayouts) {
             form.card method="post" action="/payouts" {
                 h2 { "Pay out a withdrawal" }
                 (session.render_csrf_field())
@@ -68,7 +69,8 @@ fn render_payouts(
         (render_search(query, "Payment reference, beneficiary or amount", html! {}))
         (render_paged_table(session, (query, &page), "No withdrawal has been paid out.", &headings, render_cells))
     };
-    let actions = html! { a.button href=(RETURNS_PATH) { "Returns" } };
+    let actions =
+        html! { a.button href=(UNPAID_PATH) { "Unpaid withdrawals" } a.button href=(RETURNS_PATH) { "Returns" } };
     Ok(respond_with_form(render_page(session, "Withdrawals", actions, content), error))
 }
 

@@ -34,7 +34,7 @@ pub(super) fn create_routes() -> Routes {
 }
 
 fn render_registration(session: &Session, fields: &Fields, error: Option<&ConsoleError>) -> Result<Response> {
-    session.officer.check_permission(Permission::ServeCustomers)?;
+    session.officer.check_permission(Permission::RegisterCustomers)?;
     let confirmation = CONFIRMATIONS.into_iter().find(|(code, ..)| error.is_some_and(|error| error.code == *code));
     let content = html! {
         p.lead {

@@ -49,7 +49,7 @@ fn render_returns(
     let content = html! {
         p.lead { "If a withdrawal cannot be paid out, a checker can return it to the account that made it." }
         (render_error(error))
-        @if session.officer.has_permission(Permission::ServeCustomers) {
+        @if session.officer.has_permission(Permission::RequestReturns) {
             form.card method="post" action=(RETURNS_PATH) {
                 h2 { "Return a withdrawal" }
                 (session.render_csrf_field())

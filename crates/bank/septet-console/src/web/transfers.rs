@@ -66,6 +66,7 @@ pub(super) fn render_request_page(session: &Session, notice: &impl std::fmt::Dis
 pub(super) fn render_completion_page(session: &Session, transfer: &Transfer, actions: Markup) -> Markup {
     let (title, notice) = match transfer.kind {
         TransferKind::Deposit => ("Deposit credited", "The ledger has credited the account."),
+        TransferKind::DepositBatch => ("Deposits credited", "The ledger has credited every account of the batch."),
         TransferKind::Return => ("Withdrawal returned", "The ledger has credited the account. Do not pay it out."),
         TransferKind::Payout => {
             ("Payout recorded", "Pay the beneficiary now. The console will not accept this claim again.")
@@ -92,7 +93,11 @@ fn render_request(session: &Session, request: &TransferRequest) -> Markup {
                 small { "Request " (request_number) " by " (maker) ", " (format_time(*created_ms)) }
             }
             div {
-                (render_payee(session, transfer)) small { "Reference: " (transfer.reference) }
+                @if transfer.kind == TransferKind::DepositBatch {
+                    a href={ (path) "/deposits" } { (transfer.payee) }
+                } @else {
+                    (render_payee(session, transfer)) small { "Reference: " (transfer.reference) }
+                }
                 @for warning in request.list_warnings() { p.notice.warning { (capitalize(warning)) "." } }
             }
             form.actions method="post" action={ (path) "/approve" } {
@@ -125,7 +130,7 @@ async fn show_rejection(session: Session, Path(request_number): Path<u64>) -> Re
         return Ok(render_decision_page(&session, &request.transfer, format!("{decision}.")));
     }
     let content = html! {
-        p.lead { "No money moves. A maker can enter the " (request.transfer.kind) " again, which then needs a checker." }
+        p.lead { "No money moves. A maker can enter the " (capitalize(request.transfer.kind).to_lowercase()) " again, which then needs a checker." }
         (render_transfer(&session, &request.transfer))
         form.actions method="post" {
             (session.render_csrf_field())

@@ -22,6 +22,7 @@ impl Answer for ListBookEntries {
         })?;
         let next_sequence = Sequence(first + entries.len() as u64);
         let entries = entries.into_iter().flatten().collect();
-        Ok(BookPage { entries, next_sequence, checkpoint, issuance: view.state.issuance })
+        let (issuance, hold_totals) = (view.state.issuance, view.state.extension.holds.get_totals());
+        Ok(BookPage { entries, next_sequence, checkpoint, issuance, hold_totals })
     }
 }

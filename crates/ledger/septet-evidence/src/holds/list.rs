@@ -27,7 +27,7 @@ const DESCRIPTIVE_HEADINGS: &[&str] = &["name", "debtor", "date of birth", "no"]
 const MAX_QUOTED_CHARACTERS: usize = 120;
 
 /// One element of a list in JSON. A missing value is an empty cell.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ListEntry {
     /// An account id or an address.

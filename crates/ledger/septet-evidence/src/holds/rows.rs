@@ -12,7 +12,7 @@ use super::ListedRow;
 use crate::format_time;
 
 /// What an order does with all of its rows.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum HoldTerms {
     /// Holds amounts.
@@ -98,7 +98,7 @@ impl RowCase {
 }
 
 /// What has become of a row.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RowStatus {
     /// The order is not committed.
@@ -119,7 +119,7 @@ impl std::fmt::Display for RowStatus {
 }
 
 /// A row of an order, or of the court's list.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct OrderRow {
     /// The row's number in the court's list, if it is known.
     pub row_number: Option<u32>,
@@ -184,7 +184,7 @@ impl OrderRow {
 }
 
 /// The counts and sums of an order's rows.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct RowTotals {
     /// The sum of the amounts that the order names, without those of excluded rows and of whole lifts.
     pub ordered_amount: u128,

@@ -1,9 +1,9 @@
 //! The query from which a bank keeps its books.
 
-use super::Issuance;
+use super::{HoldTotals, Issuance};
 use crate::{
-    AccountBody, AccountKind, BankAction, Checkpoint, Deposit, LedgerEntry, NoteCiphertext, Operation, OrderKind,
-    PaymentReference, ResolutionAction, Sequence, SignedAction, Withdrawal,
+    AccountBody, AccountKind, BankAction, Checkpoint, Deposit, LedgerEntry, NoteCiphertext, Operation, OrderEffect,
+    OrderKind, PaymentReference, ResolutionAction, Sequence, SignedAction, Withdrawal,
     operation::{ACCOUNT_VARIANT, PAYMENT_VARIANT, SWEEP_VARIANT},
     payment::NO_WITHDRAWAL,
 };
@@ -28,6 +28,8 @@ pub struct BookPage {
     pub checkpoint: Checkpoint,
     /// The totals of execution at `checkpoint`.
     pub issuance: [Issuance; BANK_COUNT],
+    /// The same for seizures and burns.
+    pub hold_totals: HoldTotals,
 }
 
 /// The public part of an entry that concerns the banks' accounts. A private payment is never one.
@@ -52,6 +54,8 @@ pub enum BookAction {
     PayoutNote { bank: BankId, number: Sequence },
     /// Five banks set the issuance limit of `bank`.
     Limit { bank: BankId, limit: Amount },
+    /// A court received money that debtors can no longer spend.
+    Seizure { amount: Amount },
     /// An account destroyed money that a court had seized.
     Burn { amount: Amount },
     /// A court order committed.
@@ -86,7 +90,8 @@ impl BookEntry {
                     sealed_claim: output.ciphertext.into(),
                 }
             }
-            Operation::Effect(_) => return None,
+            &Operation::Effect(OrderEffect::Credit { amount, .. }) => BookAction::Seizure { amount },
+            Operation::Effect(OrderEffect::Outcomes { .. }) => return None,
         };
         Some(Self { sequence: entry.sequence, time_ms: entry.time_ms, action })
     }

@@ -202,7 +202,10 @@ fn print_payment(context: &Context, wallet: &Wallet, paid: &Paid) -> Result<()> 
     };
     let mut text = format!("{heading}\n{row}{balance}");
     if let (Some(claim), Destination::Withdrawal(bank)) = (payment.to_withdrawal_claim(), payment.terms.destination) {
-        write!(text, "Give this claim to bank {bank}:\n{claim}")?;
+        write!(
+            text,
+            "Bank {bank} has the beneficiary and pays it. Only if the bank asks for it, give it this claim:\n{claim}"
+        )?;
     }
     let mut value = json!(row);
     value["was_already_paid"] = (*was_already_paid).into();

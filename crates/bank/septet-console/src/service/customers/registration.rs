@@ -71,7 +71,7 @@ impl Customers {
         request: &RegistrationRequest,
         options: RegistrationOptions,
     ) -> Result<CustomerAccount> {
-        officer.check_permission(Permission::ServeCustomers)?;
+        officer.check_permission(Permission::RegisterCustomers)?;
         let account_id = AccountId::derive(&request.account_key, self.bank);
         check_wallet_address(options.wallet_address, account_id)?;
         let identity = normalize_identity(&request.identity)?;

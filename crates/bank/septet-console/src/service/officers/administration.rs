@@ -9,6 +9,7 @@ use subtle::ConstantTimeEq as _;
 use super::{
     Officers,
     permissions::{Officer, Permission},
+    service_accounts::{check_person, read_scopes},
     sign_in::{StoredFactors, hash_password},
     tokens::{TokenKind, find_token, insert_token, revoke_other_tokens},
     totp,
@@ -52,6 +53,7 @@ pub(crate) fn replace_credentials(
 }
 
 fn issue_invitation(connection: &Connection, inviter: &Officer, username: &str, token: Secret) -> Result<IssuedToken> {
+    check_person(connection, username)?;
     connection.execute("UPDATE officers SET inviter = ? WHERE username = ?", (&inviter.username, username))?;
     insert_token(connection, TokenKind::Invitation, username, token, INVITATION_LIFETIME_MS)
 }
@@ -97,13 +99,19 @@ impl Officers {
         officer.check_permission(Permission::ConfirmOfficers)?;
         self.audit_log.log_view(officer, "list_officers", "", "")?;
         self.storage.records.read(|connection| {
-            query_rows(connection, "SELECT * FROM officers ORDER BY status = 'disabled', username", (), |row| {
+            let sql =
+                "SELECT *, (SELECT expires_ms FROM tokens WHERE username = officers.username AND kind = 'service')
+                                 AS expires_ms
+                       FROM officers ORDER BY status = 'disabled', username";
+            query_rows(connection, sql, (), |row| {
                 Ok(OfficerRecord {
                     username: row.get("username")?,
                     role: row.parse_column("role")?,
                     status: row.parse_column("status")?,
                     inviter: row.get("inviter")?,
                     last_sign_in_ms: row.get("last_sign_in_ms")?,
+                    scopes: read_scopes(row)?,
+                    expires_ms: row.get("expires_ms")?,
                 })
             })
         })
@@ -127,7 +135,10 @@ impl Officers {
     /// Returns the normalized `username` if `officer` can reset that account.
     pub fn check_reset(&self, officer: &Officer, username: &str) -> Result<String> {
         let username = check_other_officer(officer, username)?;
-        self.storage.records.read(|connection| check_confirmer(connection, officer, &username))?;
+        self.storage.records.read(|connection| {
+            check_person(connection, &username)?;
+            check_confirmer(connection, officer, &username)
+        })?;
         Ok(username)
     }
 
@@ -149,9 +160,10 @@ impl Officers {
         let username = normalize_username(username)?;
         self.storage.records.write(|connection| {
             let sql = "UPDATE officers SET status = 'active' WHERE username = ? AND status = 'unconfirmed'
-                       RETURNING inviter, password_hash";
-            let enrollment = query_rows(connection, sql, [&username], |row| <(String, String)>::try_from(row))?.pop();
-            let (inviter, password_hash) = enrollment.ok_or_else(|| {
+                       RETURNING inviter, password_hash, role = 'service'";
+            let enrollment =
+                query_rows(connection, sql, [&username], |row| <(String, String, bool)>::try_from(row))?.pop();
+            let (inviter, password_hash, is_service) = enrollment.ok_or_else(|| {
                 ErrorCode::NotFound.with_message(format_args!("there is no unconfirmed officer {username:?}"))
             })?;
             require!(
@@ -159,8 +171,10 @@ impl Officers {
                 Conflict,
                 "you issued the invitation, so someone else must confirm it"
             );
+            // The inviter knows the owner's fingerprint, and could find a token that matches a short code.
+            let expected_code = if is_service { password_hash } else { derive_enrollment_code(&password_hash) };
             require!(
-                enrollment_code.trim().eq_ignore_ascii_case(&derive_enrollment_code(&password_hash)),
+                enrollment_code.trim().eq_ignore_ascii_case(&expected_code),
                 InvalidInput,
                 "the enrollment code is mistyped, or someone else has since set up the account {username:?}"
             );
@@ -227,7 +241,7 @@ impl Officers {
 
     /// Returns the code that [`Self::confirm_officer`] requires for the unconfirmed officer who has `totp_secret`.
     pub fn find_enrollment_code(&self, totp_secret: &Secret) -> Result<Option<String>> {
-        let sql = "SELECT totp_secret, password_hash FROM officers WHERE status = 'unconfirmed'";
+        let sql = "SELECT totp_secret, password_hash FROM officers WHERE status = 'unconfirmed' AND role != 'service'";
         let read_factors = |row: &Row<'_>| Ok((Secret::from(row.get::<_, String>(0)?), row.get::<_, String>(1)?));
         let factors = self.storage.records.read(|connection| query_rows(connection, sql, (), read_factors))?;
         let is_same = |secret: &Secret| bool::from(secret.expose().as_bytes().ct_eq(totp_secret.expose().as_bytes()));

@@ -3,6 +3,7 @@
 mod administration;
 mod permissions;
 pub(crate) mod provisioning;
+mod service_accounts;
 mod sign_in;
 mod sign_in_limiter;
 mod tokens;

@@ -118,7 +118,7 @@ fn count_failure(connection: &Connection, username_hash: &[u8; 32]) -> Result<Co
 }
 
 fn find_factors(connection: &Connection, username: &str) -> Result<Option<StoredFactors>> {
-    let sql = "SELECT password_hash, totp_secret FROM officers WHERE username = ? AND password_hash IS NOT NULL";
+    let sql = "SELECT password_hash, totp_secret FROM officers WHERE username = ? AND totp_secret IS NOT NULL";
     let factors = connection.query_one(sql, [username], |row| {
         Ok(StoredFactors { password_hash: row.get(0)?, totp_secret: row.get::<_, String>(1)?.into() })
     });
@@ -127,7 +127,8 @@ fn find_factors(connection: &Connection, username: &str) -> Result<Option<Stored
 
 fn check_unused_code(connection: &Connection, username: &str, code: &Secret) -> Result<CodeCheck> {
     let sql = "SELECT totp_secret, last_totp_step FROM officers
-               WHERE username = ? AND status = 'active' AND locked_until_ms - ? NOT BETWEEN 1 AND ?";
+               WHERE username = ? AND status = 'active' AND totp_secret NOTNULL
+                   AND locked_until_ms - ? NOT BETWEEN 1 AND ?";
     let values = (username, get_time_ms(), MAX_LOCKOUT_MS);
     let state = connection.prepare_cached(sql)?.query_one(values, |row| row.try_into()).optional()?;
     let Some((totp_secret, last_totp_step)): Option<(String, u64)> = state else {

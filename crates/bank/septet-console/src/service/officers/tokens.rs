@@ -4,10 +4,13 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OptionalExtension as _};
-use septet_crypto::hash_value;
 use tokio::time::sleep;
 
-use super::{Officers, permissions::Officer};
+use super::{
+    Officers,
+    permissions::Officer,
+    service_accounts::{check_person, read_scopes},
+};
 use crate::{
     ErrorCode, Result,
     error::require,
@@ -29,11 +32,13 @@ define_text_enum! {
         Api,
         /// A link that sets an officer's credentials once.
         Invitation,
+        /// The bearer token of a service account, which the operator API accepts once the account is confirmed.
+        Service,
     }
 }
 
 fn hash_token(token: &Secret) -> [u8; 32] {
-    hash_value("septet/console/token/v1", token.expose()).0
+    token.compute_fingerprint().0
 }
 
 fn format_officer_context(username: &str) -> String {
@@ -47,6 +52,18 @@ pub(super) fn insert_token(
     token: Secret,
     lifetime_ms: u64,
 ) -> Result<IssuedToken> {
+    let expires_ms = insert_token_hash(connection, kind, username, hash_token(&token), lifetime_ms)?;
+    Ok(IssuedToken { token, expires_ms })
+}
+
+/// Returns the end of the token's validity.
+pub(super) fn insert_token_hash(
+    connection: &Connection,
+    kind: TokenKind,
+    username: &str,
+    token_hash: [u8; 32],
+    lifetime_ms: u64,
+) -> Result<u64> {
     let now_ms = get_token_time_ms();
     let expires_ms = now_ms + lifetime_ms;
     // A token that has expired only by a fast clock is valid again once that clock is corrected.
@@ -54,9 +71,9 @@ pub(super) fn insert_token(
     connection.execute(
         "INSERT INTO tokens (token_hash, kind, username, expires_ms, last_used_ms, created_ms)
          VALUES (?1, ?2, ?3, ?4, ?5, ?5)",
-        (hash_token(&token), kind.to_string(), username, expires_ms, now_ms),
+        (token_hash, kind.to_string(), username, expires_ms, now_ms),
     )?;
-    Ok(IssuedToken { token, expires_ms })
+    Ok(expires_ms)
 }
 
 pub(super) fn revoke_other_tokens(connection: &Connection, username: &str, retained_token: &Secret) -> Result<()> {
@@ -66,13 +83,14 @@ pub(super) fn revoke_other_tokens(connection: &Connection, username: &str, retai
 
 /// Returns the owner of a valid `token`, and the time since the token's last recorded use.
 pub(super) fn find_token(connection: &Connection, kind: TokenKind, token: &Secret) -> Result<(Officer, u64)> {
-    let sql =
-        "SELECT * FROM tokens JOIN officers USING (username) WHERE token_hash = ? AND kind = ? AND expires_ms > ?";
+    let sql = "SELECT * FROM tokens JOIN officers USING (username)
+               WHERE token_hash = ?1 AND expires_ms > ?3 AND ?2 = iif(kind = 'service' AND status = 'active', 'api', kind)";
     let now_ms = get_token_time_ms();
     let record = connection.prepare_cached(sql)?.query_one((hash_token(token), kind.to_string(), now_ms), |row| {
         let officer = Officer {
             username: row.get("username")?,
             role: row.parse_column("role")?,
+            scopes: read_scopes(row)?,
             token_hash: row.get("token_hash")?,
         };
         Ok((officer, now_ms.saturating_sub(row.get("last_used_ms")?)))
@@ -82,7 +100,10 @@ pub(super) fn find_token(connection: &Connection, kind: TokenKind, token: &Secre
     record.ok_or_else(|| {
         ErrorCode::Unauthenticated.with_message(match kind {
             TokenKind::Session => "the session has expired; sign in again",
-            TokenKind::Api => "the API token is missing, revoked or expired; run `septet officer sign-in`",
+            TokenKind::Api | TokenKind::Service => {
+                "the API token is missing, revoked or expired, or its service account is not confirmed; an officer runs \
+                 `septet officer sign-in`"
+            }
             TokenKind::Invitation => "the invitation has been used or has expired; ask an administrator for a new one",
         })
     })
@@ -129,6 +150,7 @@ impl Officers {
     /// Ends the session or revokes the API token with which `officer` authenticated.
     pub async fn revoke_token(&self, officer: &Officer, token: &Secret) -> Result<()> {
         self.storage.records.write(|connection| {
+            check_person(connection, &officer.username)?;
             self.audit_log.log_officer_action(connection, officer, "sign_out", "", "")?;
             Ok(connection.execute("DELETE FROM tokens WHERE token_hash = ?", [hash_token(token)]).map(drop)?)
         })?;

@@ -1,5 +1,6 @@
 //! The actions that this bank signs alone, from their storing to their commit.
 
+mod bulk;
 mod submission;
 
 use std::sync::{Arc, Weak};

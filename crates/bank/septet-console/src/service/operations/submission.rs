@@ -14,7 +14,7 @@ use super::{OperationHooks, Operations};
 use crate::{ConsoleError, ErrorCode, Result, service::ledger::SUBMIT_TIMEOUT, storage::RowExt as _};
 
 /// Adds to a temporary `error` that the operation has not failed.
-fn describe_pending_operation(mut error: ConsoleError) -> ConsoleError {
+pub(super) fn describe_pending_operation(mut error: ConsoleError) -> ConsoleError {
     if error.code == ErrorCode::Unavailable {
         error.message.insert_str(0, "the operation is stored, and the console submits it until it commits; ");
     }
@@ -42,7 +42,7 @@ impl Operations {
         let operation_id = self.ledger.sign_action(action)?.compute_id(&self.genesis.get_ledger_id());
         let sql = "INSERT INTO operations (operation_id, pending_action) VALUES (?1, ?2)
                    ON CONFLICT DO UPDATE SET pending_action = ?2 WHERE sequence ISNULL AND pending_action ISNULL";
-        connection.execute(sql, (operation_id.to_string(), encoded_action))?;
+        connection.prepare_cached(sql)?.execute((operation_id.to_string(), encoded_action))?;
         Ok(operation_id)
     }
 
@@ -84,7 +84,7 @@ impl Operations {
             }
         }
         match result {
-            Ok(certificate) => self.finish_operation(operation_id, certificate.entry.sequence),
+            Ok(certificate) => self.finish_operations(&[(operation_id, certificate.entry.sequence)]),
             // After a restart has lost both, a deposit can reach the ledger before the registration of its account.
             Err(
                 error @ (SubmitError::Timeout(_)
@@ -102,11 +102,14 @@ impl Operations {
         }
     }
 
-    fn finish_operation(&self, operation_id: Digest, sequence: Sequence) -> Result<()> {
+    pub(super) fn finish_operations(&self, entries: &[(Digest, Sequence)]) -> Result<()> {
         let sql = "UPDATE operations SET pending_action = NULL, sequence = ? WHERE operation_id = ?";
-        self.storage
-            .records
-            .write(|connection| Ok(connection.execute(sql, (sequence.0, operation_id.to_string()))?))?;
+        self.storage.records.write(|connection| {
+            let mut statement = connection.prepare_cached(sql)?;
+            Ok(entries
+                .iter()
+                .try_for_each(|(id, sequence)| statement.execute((sequence.0, id.to_string())).map(drop))?)
+        })?;
         self.operation_committed.notify_one();
         Ok(())
     }

@@ -65,6 +65,7 @@ impl Reconciler {
             discard_balances(connection, first_sequence)?;
             // The console reads these again from the ledger.
             connection.execute("DELETE FROM blames WHERE sequence >= ?", [first_sequence])?;
+            crate::service::books::discard_book_entries(connection, first_sequence)?;
             let sql = "UPDATE console_state SET next_sequence = min(next_sequence, ?), restart_time_ms = ?";
             Ok(connection.execute(sql, (first_sequence, committees.get_restart_time_ms())).map(drop)?)
         })

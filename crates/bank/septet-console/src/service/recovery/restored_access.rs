@@ -32,9 +32,11 @@ fn skip_lost_request_numbers(connection: &Connection, block_time_ms: u64) -> Res
 /// Revokes the tokens that were issued before `cutoff_ms`. [`Console::finish_restore`] does the rest.
 ///
 /// Anchors name each officer whose credentials were revoked. Without them, any older credentials may have been.
+/// A service account's token counts as such a credential, since no sign-out ends it.
 pub(super) fn revoke_restored_access(connection: &Connection, log: &AuditWriter<'_>, cutoff_ms: u64) -> Result<()> {
     let sql = "DELETE FROM tokens
-               WHERE created_ms < ? AND username NOT IN (SELECT username FROM officers WHERE is_newly_provisioned)";
+               WHERE created_ms < ? AND kind != 'service'
+                   AND username NOT IN (SELECT username FROM officers WHERE is_newly_provisioned)";
     let token_count = connection.execute(sql, [cutoff_ms])?;
     let sql = "SELECT username FROM officers, console_state
                WHERE NOT is_anchored AND password_hash NOTNULL AND credentials_set_ms < ? AND NOT is_newly_provisioned";

@@ -50,24 +50,41 @@ pub(super) fn read_deposit(row: &Row<'_>) -> rusqlite::Result<DepositRecord> {
     })
 }
 
+pub(super) fn create_deposit_transfer(request: &DepositRequest) -> Result<Transfer> {
+    let transfer = Transfer {
+        kind: TransferKind::Deposit,
+        reference: normalize_text("the reference", &request.reference, MAX_REFERENCE_BYTES)?,
+        payee: request.account_id.to_string(),
+        amount: request.amount,
+    };
+    let reference = &transfer.reference;
+    require!(
+        !derive_reference_key(reference).is_empty(),
+        InvalidInput,
+        "the reference {reference:?} has no letter or digit"
+    );
+    Ok(transfer)
+}
+
 impl Transfers {
-    fn insert_deposit(
+    /// Stores the deposit and its operation, and returns the operation's id.
+    pub(super) fn insert_deposit(
         &self,
         connection: &Connection,
         authorization: Authorization<'_>,
         transfer: &Transfer,
         account_id: AccountId,
-    ) -> Result<Digest> {
+    ) -> Result<(Digest, Deposit)> {
         let Transfer { reference, payee, amount, .. } = transfer;
         let deposit = Deposit { deposit_id: self.derive_deposit_id(reference), account_id, amount: *amount };
-        let operation_id = self.operations.insert_operation(connection, BankAction::Deposit(deposit))?;
+        let operation_id = self.operations.insert_operation(connection, BankAction::Deposit(deposit.clone()))?;
         let (maker, checker) = authorization.get_usernames();
-        connection.execute(
-            "INSERT INTO deposits (reference, reference_key, account_id, amount, maker, checker, created_ms, operation_id)
-             VALUES (?1, derive_reference_key(?1), ?2, ?3, ?4, ?5, ?6, ?7)",
-            (reference, payee, amount.to_string(), maker, checker, get_time_ms(), operation_id.to_string()),
-        )?;
-        self.complete_transfer(connection, authorization, transfer).map(|()| operation_id)
+        let sql = "INSERT INTO deposits
+                       (reference, reference_key, account_id, amount, maker, checker, created_ms, operation_id)
+                   VALUES (?1, derive_reference_key(?1), ?2, ?3, ?4, ?5, ?6, ?7)";
+        let values = (reference, payee, amount.to_string(), maker, checker, get_time_ms(), operation_id.to_string());
+        connection.prepare_cached(sql)?.execute(values)?;
+        Ok((operation_id, deposit))
     }
 
     /// Stores a deposit that only the ledger had.
@@ -192,19 +209,8 @@ impl Transfers {
         request: &DepositRequest,
         options: DepositOptions,
     ) -> Result<DepositRecord> {
-        officer.check_permission(Permission::ServeCustomers)?;
-        let transfer = Transfer {
-            kind: TransferKind::Deposit,
-            reference: normalize_text("the reference", &request.reference, MAX_REFERENCE_BYTES)?,
-            payee: request.account_id.to_string(),
-            amount: request.amount,
-        };
-        let reference = &transfer.reference;
-        require!(
-            !derive_reference_key(reference).is_empty(),
-            InvalidInput,
-            "the reference {reference:?} has no letter or digit"
-        );
+        officer.check_permission(Permission::MakeDeposits)?;
+        let transfer = create_deposit_transfer(request)?;
         check_wallet_address(options.wallet_address, request.account_id)?;
         self.receipts.store_wallet_address(officer, options.wallet_address)?;
         self.anchor_request(self.execute_deposit(Authorization::Maker(officer), &transfer, options).await).await
@@ -227,7 +233,7 @@ impl Transfers {
         if find_earlier_deposit()?.is_none() {
             self.check_deposit(account_id, transfer.amount).await?;
         }
-        let (mut operation_id, mut is_repeat) = self.storage.records.write(|connection| {
+        let (operation_id, is_repeat) = self.storage.records.write(|connection| {
             if let Some(earlier) = self.find_deposit(connection, transfer)? {
                 self.check_repetition(&earlier, transfer)?;
                 if let Authorization::Checker(..) = authorization {
@@ -248,8 +254,21 @@ impl Transfers {
                 connection.execute(sql, (&transfer.reference, options.confirm_new_deposit))?;
                 return Ok(Err(error));
             }
-            Ok(Ok((self.insert_deposit(connection, authorization, transfer, account_id)?, false)))
+            let (operation_id, _) = self.insert_deposit(connection, authorization, transfer, account_id)?;
+            self.complete_transfer(connection, authorization, transfer)?;
+            Ok(Ok((operation_id, false)))
         })??;
+        self.commit_deposit(transfer, operation_id, is_repeat).await
+    }
+
+    /// Waits until the ledger has credited `transfer`, which is stored with `operation_id`.
+    pub(super) async fn commit_deposit(
+        &self,
+        transfer: &Transfer,
+        mut operation_id: Digest,
+        mut is_repeat: bool,
+    ) -> Result<DepositRecord> {
+        let find_earlier_deposit = || self.storage.records.read(|connection| self.find_deposit(connection, transfer));
         while let Err(error) = self.operations.commit_operation(operation_id).await {
             if error != create_discard_error() {
                 return Err(error);
@@ -281,7 +300,7 @@ impl Transfers {
         }
     }
 
-    async fn query_available_issuance(&self) -> Result<u128> {
+    pub(super) async fn query_available_issuance(&self) -> Result<u128> {
         let issuance = &self.ledger.query_ledger(GetIssuance).await?[self.bank.to_index()];
         Ok((u128::from(issuance.limit) + issuance.withdrawn).saturating_sub(issuance.deposited))
     }
@@ -305,9 +324,13 @@ impl Transfers {
             self.ledger.confirm_current_ledger().await?;
             available_amount = self.query_available_issuance().await?;
         }
+        self.check_available_issuance(amount.into(), available_amount)
+    }
+
+    pub(super) fn check_available_issuance(&self, amount: u128, available_amount: u128) -> Result<()> {
         let available_text = self.genesis.currency.format_amount(available_amount);
         require!(
-            u128::from(amount) <= available_amount,
+            amount <= available_amount,
             LedgerRejected,
             "the deposit exceeds the {available_text} left of the bank's issuance limit"
         );

@@ -1,6 +1,7 @@
 //! Deposits, payouts and returns, and the requests for a checker.
 
 mod approval_notes;
+mod deposit_batches;
 mod deposit_references;
 mod deposits;
 mod open_payouts;

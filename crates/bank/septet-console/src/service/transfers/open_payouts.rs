@@ -25,7 +25,7 @@ use crate::{
     },
     service::{Officer, Permission, audit::count_audit_gaps, banks::FORMER_OPERATOR, to_ledger_error},
     storage::{RowExt as _, Search, query_rows},
-    time::{format_time_with_seconds, get_time_ms},
+    time::{format_time_with_seconds, get_ledger_time_ms, get_time_ms},
 };
 
 const OPEN_PAYOUTS: &str = "(SELECT open_payouts.*, operations.sequence IS NOT NULL AS is_committed,
@@ -383,7 +383,8 @@ impl Transfers {
                 [&payout.beneficiary, &payout.maker].map(|text| text.as_deref().unwrap_or(UNKNOWN_TEXT));
             let (paid_ms, payer) = match finding {
                 Some(PayoutFinding::Sent) => (payout.created_ms, UNKNOWN_TEXT),
-                _ => (get_time_ms(), officer.username.as_str()),
+                // A slow clock must not put the payout into the period of a file that is already exported.
+                _ => (get_ledger_time_ms(), officer.username.as_str()),
             };
             let sql = "INSERT INTO payouts
                            (sequence, reference, amount, beneficiary, maker, checker, created_ms, payer, request_number,

@@ -165,7 +165,7 @@ impl Transfers {
 
     /// Returns the payout that `claim` would record, if it opens an unpaid, certified withdrawal at this bank.
     pub async fn check_claim(&self, officer: &Officer, claim: &WithdrawalClaim) -> Result<Transfer> {
-        officer.check_permission(Permission::ServeCustomers)?;
+        officer.check_permission(Permission::MakePayouts)?;
         let reference = claim.reference;
         let withdrawal = self.load_claimed_withdrawal(reference).await?;
         require!(

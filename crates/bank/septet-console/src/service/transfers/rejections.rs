@@ -102,7 +102,7 @@ impl Transfers {
         let notes = match transfer.kind {
             TransferKind::Deposit => self.list_approval_notes(*request_number, &transfer.reference),
             TransferKind::Return => vec![create_return_note(parse_payout_reference(transfer)?, *payout_note_count)],
-            TransferKind::Payout => Vec::new(),
+            TransferKind::Payout | TransferKind::DepositBatch => Vec::new(),
         };
         for note in notes {
             let operation_id = note.compute_id(&self.genesis.get_ledger_id(), self.bank);
@@ -152,7 +152,7 @@ impl Transfers {
         let sql = "SELECT * FROM decided_requests WHERE state = 'rejected' AND kind = ? AND identity_key = ?
                    ORDER BY decided_ms DESC LIMIT 1";
         let values = (transfer.kind.to_string(), derive_identity_key(&transfer.reference));
-        let mut rejections = Vec::from_iter(connection.query_one(sql, values, read_row).optional()?);
+        let mut rejections = Vec::from_iter(connection.prepare_cached(sql)?.query_one(values, read_row).optional()?);
         for hash in list_reference_hashes(&self.storage.key, transfer.kind, &transfer.reference) {
             let sql = "SELECT 'rejected' AS state, * FROM recovered_rejections WHERE reference_hash = ?";
             rejections.extend(query_rows(connection, sql, [hash], read_row)?);

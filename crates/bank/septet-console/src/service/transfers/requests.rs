@@ -186,6 +186,7 @@ impl Transfers {
         let (subject, detail) = match kind {
             TransferKind::Deposit => (payee, format!("{amount}, reference {reference:?}")),
             TransferKind::Payout | TransferKind::Return => (reference, amount),
+            TransferKind::DepositBatch => (reference, format!("{amount} in {payee}")),
         };
         self.audit_log.log_officer_action(connection, officer, &format!("{verb}_{kind}"), subject, detail)
     }
@@ -240,6 +241,7 @@ impl Transfers {
         let (authorization, transfer) = (Authorization::Checker(officer, &request), &request.transfer);
         let result = match transfer.kind {
             TransferKind::Deposit => self.execute_deposit(authorization, transfer, Default::default()).await.map(drop),
+            TransferKind::DepositBatch => self.approve_batch(officer, &request).await,
             TransferKind::Return => self.execute_return(officer, &request).await,
             TransferKind::Payout => {
                 let transfer = self.execute_payout(authorization, transfer).await?.into();
@@ -257,6 +259,9 @@ impl Transfers {
     /// Fails if the ledger shows that the transfer of `request` was made, or that another console is making it.
     async fn check_transfer_absent(&self, request: &TransferRequest) -> Result<()> {
         let TransferRequest { request_number, transfer, .. } = request;
+        if transfer.kind == TransferKind::DepositBatch {
+            return self.check_batch_absent(request).await;
+        }
         if transfer.kind != TransferKind::Deposit {
             let reference = parse_payout_reference(transfer)?;
             self.recover_payout(reference).await?;

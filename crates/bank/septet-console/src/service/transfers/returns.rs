@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_crypto::{AccountId, Digest, decode, encode};
-use septet_ledger::{BankAction, Deposit, PaymentReference, view::FindAccounts};
+use septet_crypto::{AccountId, Digest};
+use septet_ledger::{BankAction, Deposit, PaymentReference, ReturnClaim, view::FindAccounts};
 
 use super::{
     Transfers,
@@ -29,24 +29,15 @@ use crate::{
     time::{format_time_with_seconds, get_time_ms},
 };
 
-/// Starts the id of a return's deposit. The withdrawal's sequence number follows, and ends the id's unique prefix.
-const RETURN_ID_PREFIX: &[u8; 8] = b"return/1";
-const RETURN_ID_PADDING: [u8; 12] = [0; 12];
 const RETURNS: &str = "(SELECT returns.*, operations.sequence AS deposit_sequence, reference AS search_text
                         FROM returns JOIN operations USING (operation_id))";
 /// Ends the refusal that `confirm_unpaid` overrules.
 pub(crate) const UNPAID_CONFIRMATION_ADVICE: &str =
     "if the bank's accounts show that the money was not sent or has come back, confirm that it is unpaid";
 
-fn derive_return_id(reference: PaymentReference) -> Digest {
-    let bytes = encode(&(RETURN_ID_PREFIX, reference, RETURN_ID_PADDING));
-    Digest(bytes.try_into().expect("the fields have 32 bytes"))
-}
-
 /// Returns the withdrawal that `deposit` returns, unless it is an ordinary deposit.
 pub(crate) fn get_returned_reference(deposit: &Deposit) -> Option<PaymentReference> {
-    let (reference, padding): (_, [u8; 12]) = decode(deposit.deposit_id.0.strip_prefix(RETURN_ID_PREFIX)?).ok()?;
-    (padding == RETURN_ID_PADDING).then_some(reference)
+    ReturnClaim::parse_deposit_id(&deposit.deposit_id)
 }
 
 fn read_return(row: &Row<'_>) -> rusqlite::Result<ReturnRecord> {
@@ -120,7 +111,7 @@ impl Transfers {
 
     /// Stores the request for a return, which always needs a checker. Repeating it returns the same request.
     pub async fn request_return(&self, officer: &Officer, request: &ReturnRequest) -> Result<TransferRequest> {
-        officer.check_permission(Permission::ServeCustomers)?;
+        officer.check_permission(Permission::RequestReturns)?;
         let (claim, reference) = (&request.claim, request.claim.reference);
         let withdrawal = self.load_claimed_withdrawal(reference).await?;
         let statuses = self.ledger.query_ledger(FindAccounts(vec![claim.account_id])).await?;
@@ -173,7 +164,8 @@ impl Transfers {
         let transfer = &request.transfer;
         let reference = parse_payout_reference(transfer)?;
         let account_id: AccountId = transfer.payee.parse().map_err(anyhow::Error::from)?;
-        let deposit = Deposit { deposit_id: derive_return_id(reference), account_id, amount: transfer.amount };
+        let deposit =
+            Deposit { deposit_id: ReturnClaim::derive_deposit_id(reference), account_id, amount: transfer.amount };
         if self.storage.records.read(|connection| Ok(check_no_stored_return(connection, reference).is_ok()))? {
             self.check_issuance(transfer.amount).await?;
         }

@@ -29,7 +29,7 @@ fn render_tabs(session: &Session, current_view: OrderView) -> Result<Markup> {
     let own_view = match session.officer.role {
         OfficerRole::Maker => Some((OrderView::NeedsMaker, "Needs your review")),
         OfficerRole::Checker => Some((OrderView::NeedsChecker, "Needs your approval")),
-        OfficerRole::Auditor | OfficerRole::Administrator => None,
+        OfficerRole::Auditor | OfficerRole::Administrator | OfficerRole::Service => None,
     };
     let views = [(OrderView::All, "All"), (OrderView::InProgress, "In progress")].into_iter().chain(own_view);
     Ok(html! {
