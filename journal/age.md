@@ -34,3 +34,43 @@ also cover the adopted frontiers, but not the page hashes, which rest on the one
 Three details came from thinking through crashes. The probe object requests the refill before the catalog grows, or a restart
 would take an empty archive for a complete one. A refill pass that began before an adoption starts again. And a bank uploads
 its own due segments first, because adoption deletes the local copy.
+
+## The index
+
+`SEPTET_KEY_COUNT=N cargo test -p septet-store --lib -- --ignored --nocapture index::benchmark` builds an index from hard links to one run, so the page
+cache serves every read. The load average was about 200.
+
+| Keys | Runs | Open | Memory | Descriptors | Lookup of an absent key |
+|--:|--:|--:|--:|--:|--:|
+| 1.1 billion, all with filters | 64 | 2.4 s | 1.7 GB of filters | 64 | 0.6 us |
+| 11 billion | 1,024 | 0.03 s | 1 MB | 0 | 6.5 us |
+| 2.5 trillion | 65,536 | 1.0 s | 36 MB | 0 | 11 us |
+
+The low levels come on top: up to 2 billion keys with 3.1 GB of filters, which take about 4.5 s to load at the rate of the first row. Before, the first keys alone took
+0.8 GB at 11 billion keys and 200 GB at 2.5 trillion, and the filters up to 12 GB, because a payment now has four keys. The first row's process grew by 3.5 GB, not 1.7:
+Borsh grows a vector step by step, and the allocator kept the copies. A filter is now allocated once.
+
+**The target of equal latency is missed, and cannot be met with twice the memory.** 3.4 GB are 2.5 bits for each of 11 billion keys, and such a filter lets 30% of the lookups through.
+A lookup beyond 2 billion keys therefore reads a page. That cost then stays constant up to 34 billion keys, and doubles once.
+
+| First keys | Why not |
+|---|---|
+| Every 64th in memory, and interpolation between pages | Still 3 GB at five years, and old files would have to be read whole at a start |
+| A checksummed second level in the file | A new file format, with a rewrite of every run |
+| **Interpolation in the existing array on the disk** | Chosen. The 3 KB that it reads have no checksum, so the result must follow from the pages alone. A key after a page's last one costs a second page, once in 200 lookups |
+
+One tier rewrote all keys for each spill from the low levels: 1,250 writes per key at five years, or 400 MB/s. With a lower tier of 34 billion keys it is 8 + 73 writes, or 26 MB/s and
+1.3 million keys/s. One thread merged 3.7 million keys/s, and three merged 9.7 million. The price is the second page read.
+
+## A change of the committee
+
+Every process executed its program again. The index above no longer opens slowly, but the filters and the replay of the log still take seconds.
+
+| Option | Why not |
+|---|---|
+| Replace the committee inside the running components | Every component would need a second way to initialize, and the argument for votes would be new |
+| Keep the filters in shared memory across `execve` | The replay remains, and it needs unsafe code |
+| Recover the store from its `Drop` after aborting all tasks | An aborted install can still write runs, and an aborted log writer can still write a frame |
+| **Stop execution and the log writer cooperatively, abort the rest, and start it with the open store** | Chosen. It is a crash to everything but the store, and any refusal falls back to `execve` |
+
+The changed bank, workers, custodians and consoles still execute their programs again. They hold no state that grows with the ledger.

@@ -6,6 +6,7 @@ mod committees;
 mod decryption_keys;
 mod directory;
 pub mod files;
+mod handover;
 mod layout;
 mod member_tables;
 mod readiness;
@@ -23,6 +24,7 @@ pub use bank_config::{
 pub use committees::Membership;
 pub use decryption_keys::DecryptionKeyFile;
 pub use directory::BankDirectory;
+pub use handover::{hand_over_to, has_handover_handler, set_handover_handler};
 pub use layout::{BankHosts, BankLayout};
 pub use readiness::{list_readiness_problems, require_incoming_connections, set_readiness_check, set_ready};
 pub use secrets::{SecretName, SecretStore, Seed};

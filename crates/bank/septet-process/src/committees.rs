@@ -1,6 +1,7 @@
 //! Moves a running process to the next committee: it records the change, and then executes its program again.
 //!
-//! Keys and addresses are therefore constant within a process, and a change takes the same path as a crash.
+//! A change thus takes the same path as a crash. Only a validator that keeps its keys stays, because opening its store
+//! takes seconds.
 
 use crate::{ProcessId, load_configuration};
 use anyhow::{Context, Result};
@@ -108,6 +109,20 @@ fn replace_process(executable: &Path) -> Result<Infallible> {
     Ok(nix::unistd::execve(&arguments[0], &arguments, &variables)?)
 }
 
+/// Returns the bank directory at `path` if the running `process` now continues under its newest committee.
+///
+/// Otherwise the next start meets any error again, and reports it.
+fn hand_over_process(path: &Path, process: ProcessId) -> Option<BankDirectory> {
+    let directory = septet_config::has_handover_handler().then(|| load_configuration(path))?.ok()?;
+    let is_member = matches!(directory.find_membership(process.role), Ok(Membership::Current(_)));
+    (is_member && wait_for_membership(&directory, process).is_ok() && septet_config::hand_over_to(&directory)).then(
+        || {
+            metrics::gauge!("septet_committee_epoch").set(directory.get_committee().get_epoch().0);
+            directory
+        },
+    )
+}
+
 /// Starts the thread that replaces this process at the next change. The new one inherits that thread's priority.
 pub(crate) fn follow_committees(directory: &BankDirectory, process: ProcessId) -> Result<()> {
     // After an upgrade of the package, the kernel would report the path of a deleted file.
@@ -115,20 +130,24 @@ pub(crate) fn follow_committees(directory: &BankDirectory, process: ProcessId) -
     if let Ok(hosts) = env::var(RESOLVED_HOSTS_VARIABLE) {
         inherit_resolved_hosts(serde_json::from_str(&hosts).context(RESOLVED_HOSTS_VARIABLE)?);
     }
-    let directory = directory.clone();
+    let mut directory = directory.clone();
     let runtime_directory = directory.get_data_directory(process.role, process.worker_index).join("follower");
     let follow = async move |context| -> Result<Infallible> {
-        let committees = loop {
+        loop {
             let sources = list_sources(&directory, process.role);
-            tokio::select! {
-                committees = wait_for_change(&context, &directory.committees, &sources) => break committees,
+            let committees = tokio::select! {
+                committees = wait_for_change(&context, &directory.committees, &sources) => committees,
                 never = offer_changes(&context, &directory.committees, &sources), if process.role == Role::Validator => match never {},
-                () = watch_public_files(&directory, process.role, &sources) => {}
+                () = watch_public_files(&directory, process.role, &sources) => continue,
+            };
+            directory.save_committees(&committees)?;
+            if let Some(next_directory) = hand_over_process(&directory.path, process) {
+                directory = next_directory;
+                continue;
             }
-        };
-        directory.save_committees(&committees)?;
-        tracing::info!(epoch = %committees.get_newest().get_epoch(), "starting again, because the committee has changed or the ledger has restarted");
-        replace_process(&executable).with_context(|| format!("cannot run {}", executable.display()))
+            tracing::info!(epoch = %committees.get_newest().get_epoch(), "starting again, because the committee has changed or the ledger has restarted");
+            return replace_process(&executable).with_context(|| format!("cannot run {}", executable.display()));
+        }
     };
     thread::Builder::new().name("committees".into()).spawn(move || {
         let Err(error) = run_without_signals(&runtime_directory, 1, follow);

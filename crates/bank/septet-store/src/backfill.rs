@@ -21,7 +21,11 @@ use septet_ledger::{
     execution::{Block, ExecutorSnapshot, Verification},
     view::{BlockChunk, GetBlocks, GetSnapshotPart},
 };
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 /// The start of the gap is saved after this many bytes of log. A restart downloads at most this much again.
 const SAVE_INTERVAL_BYTES: u64 = 64 << 20;
@@ -43,10 +47,24 @@ pub struct Backfill {
     copied_end: StreamEnd,
     is_complete: bool,
     segment_finder: SegmentFinder,
+    _permit: Permit,
+}
+
+/// The right to be the only backfill of a store.
+struct Permit(Arc<Tables>);
+
+impl Drop for Permit {
+    fn drop(&mut self) {
+        self.0.has_backfill.store(false, Ordering::Release);
+    }
 }
 
 impl Backfill {
     pub(crate) fn open(tables: Arc<Tables>) -> Result<Option<Self>> {
+        if tables.has_backfill.swap(true, Ordering::AcqRel) {
+            return Ok(None);
+        }
+        let permit = Permit(tables.clone());
         let Some(gap) = Gap::read_file(&tables.directory)? else { return Ok(None) };
         let streams = Streams::open(&tables.directory, tables.base.get_note_count())?;
         let mut backfill = Self {
@@ -55,6 +73,7 @@ impl Backfill {
             copied_end: gap.get_saved_end(),
             is_complete: false,
             segment_finder: SegmentFinder::default(),
+            _permit: permit,
             tables,
             streams,
             gap,

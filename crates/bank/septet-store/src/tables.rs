@@ -29,7 +29,10 @@ use septet_ledger::{
 };
 use std::{
     ops::{Deref, Range},
-    sync::{Arc, OnceLock, atomic::Ordering},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -89,6 +92,8 @@ pub(crate) struct Tables {
     pub snapshots: Arc<Catalog>,
     /// The last block of the [`Gap`], until it is filled.
     pub gap_end_height: Mutex<Option<Height>>,
+    /// Whether a [`Backfill`](crate::Backfill) exists. That of an aborted task lasts until its step ends.
+    pub has_backfill: AtomicBool,
     /// The last durable block before the missing ones. The archiver stops there.
     pub saved_prefix_end: Mutex<Option<Checkpoint>>,
     /// Proves the last block that the backfill has written, until the gap is filled.
@@ -151,6 +156,7 @@ impl Tables {
         archive.is_adopting.store(gap.as_ref().is_some_and(is_adopting), Ordering::Relaxed);
         Ok(Self {
             archive,
+            has_backfill: false.into(),
             saved_prefix_end: Mutex::new(gap.as_ref().and_then(Gap::find_prefix_end)),
             keys: open_index("keys", KeyKind::Unique, &manifest.key_runs)?,
             certificates: Certificates::open(&directory)?,

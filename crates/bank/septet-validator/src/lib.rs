@@ -7,6 +7,7 @@
 //! - [`certifier`] signs the resulting checkpoints and collects five signatures for them.
 //! - [`queries`] and [`results`] answer from certified state.
 //! - [`archive`] moves old history to object storage, and repairs damaged history.
+//! - [`handover`] keeps the store open across a change of the committee.
 //! - [`service`] authorizes the requests on the link port and passes each to its component.
 
 mod archive;
@@ -14,6 +15,7 @@ mod background;
 mod certifier;
 mod execution;
 mod faults;
+mod handover;
 mod hooks;
 mod log_identity;
 mod ordering;
@@ -37,13 +39,15 @@ pub use septet_consensus::LogStatus;
 use septet_consensus::LogWriter;
 use septet_crypto::{BANK_COUNT, BankId, SigningKey};
 use septet_ledger::{Committee, CommitteeChain, CommitteeEpoch, CurrentCommittee, Genesis};
-use septet_link::{Environment, PeerAddress};
+use septet_link::{Environment, PeerAddress, run_with_timeout};
 use septet_messages::worker::WorkerPool;
 use septet_store::{Disk, Store, StoreError, StoreOptions};
+use tokio::sync::{mpsc, oneshot};
 
 pub use self::{
     archive::ArchiveSettings,
     faults::requires_operator,
+    handover::{Handover, start_with_handovers},
     hooks::Hooks,
     process::{
         LogSummary, agree_to_restart, discard_blocks_above, get_store_directory, import_certificate, initialize,
@@ -55,6 +59,7 @@ use self::{
     certifier::Certifier,
     execution::{ChainExecutor, ChainHead, Fetcher},
     faults::{FaultReporter, HaltError},
+    handover::STORE_RELEASE_TIMEOUT,
     ordering::Orderer,
     peers::Peers,
     progress::ProgressTracker,
@@ -139,22 +144,33 @@ pub async fn start<E: Environment>(
     disk: Arc<dyn Disk>,
     options: StoreOptions,
 ) -> Result<Infallible> {
-    let (service, writer, tasks) = open_components(&context, config, disk, options).await?;
-    run_tasks(context, &service, writer, tasks).await
+    start_with_handovers(context, config, disk, options, mpsc::channel(1).1).await
 }
 
-/// Opens the log and the store, connects the components, and starts the server.
+/// The parts of a validator within one committee.
+struct Components<E: Environment> {
+    service: Arc<LinkService<E>>,
+    writer: LogWriter<E>,
+    tasks: Vec<Task>,
+    head: Arc<ChainHead>,
+    /// Gets the store after [`ChainHead::request_stop`].
+    released_store: oneshot::Receiver<Store>,
+}
+
+/// Opens the log, and the store unless there is an `open_store`. Then it connects the components, and starts the server.
 async fn open_components<E: Environment>(
     context: &E,
     config: ValidatorConfig,
     disk: Arc<dyn Disk>,
     options: StoreOptions,
-) -> Result<(Arc<LinkService<E>>, LogWriter<E>, Vec<Task>)> {
+    open_store: Option<Store>,
+) -> Result<Components<E>> {
     let (writer, blocks) = LogWriter::open(context.child("log")).await?;
     if let LogStatus::Halted { reason } = writer.get_log().read_state(|state| state.status.clone()) {
         bail!(HaltError(reason));
     }
     if !writer.get_log().enter_committee(config.get_committee_epoch()) {
+        anyhow::ensure!(open_store.is_none(), "the consensus log has passed the next committee");
         tracing::warn!("waiting for a committee change that the consensus log has already passed");
         return std::future::pending().await;
     }
@@ -164,8 +180,14 @@ async fn open_components<E: Environment>(
         progress: Arc::default(),
         config: Arc::new(config),
     };
-    transfer::install_base(context, &services, &disk).await?;
-    let store = transfer::open_store(context, &services, disk, options).await?;
+    let store = match open_store {
+        Some(store) => store,
+        None => {
+            transfer::install_base(context, &services, &disk).await?;
+            transfer::open_store(context, &services, disk, options).await?
+        }
+    };
+    let (store_sender, released_store) = oneshot::channel();
 
     let results = Arc::new(RecentResults::new(&services.config));
     let head = Arc::new(ChainHead::default());
@@ -177,7 +199,7 @@ async fn open_components<E: Environment>(
         context: context.child("executor"),
         services: services.clone(),
         chain: orderer.get_finalized_chain(),
-        head,
+        head: head.clone(),
         fetcher: Fetcher::new(context.child("fetcher"), &services.config),
         certifier: certifier.clone(),
         results: results.clone(),
@@ -192,7 +214,7 @@ async fn open_components<E: Environment>(
         queries: QueryService::new(context.child("queries"), services.clone(), store.get_reader()),
         results,
     });
-    service.clone().start_server().await?;
+    service.start_server_on_released_port().await?;
     let tasks = vec![
         ("consensus", orderer.consensus.clone().run(orderer.clone()).boxed()),
         ("confirmation", orderer.clone().confirm_store().boxed()),
@@ -205,32 +227,65 @@ async fn open_components<E: Environment>(
         ),
         ("history", transfer::restore_history(context.child("restorer"), services.clone(), store.get_reader()).boxed()),
         ("archive", archive::run_archive(context.child("archiver"), services.clone(), store.get_reader()).boxed()),
-        ("execution", run_execution(executor, store).boxed()),
+        ("execution", run_execution(executor, store, store_sender).boxed()),
         ("poller", certifier.poll_peer_checkpoints().boxed()),
         ("maintenance", run_maintenance(service.clone()).boxed()),
     ];
-    Ok((service, writer, tasks))
+    Ok(Components { service, writer, tasks, head, released_store })
 }
 
-async fn run_execution<E: Environment>(executor: ChainExecutor<E>, store: Store) -> Result<Infallible> {
+async fn run_execution<E: Environment>(
+    executor: ChainExecutor<E>,
+    store: Store,
+    store_sender: oneshot::Sender<Store>,
+) -> Result<Infallible> {
     let height = store.get_checkpoint().height;
     let store = transfer::resume_install(&executor.context, &executor.services, store).await?;
     if store.get_checkpoint().height != height {
         executor.certifier.publish_store_state(&store);
     }
-    executor.execute_chain(store).await
+    _ = store_sender.send(executor.execute_chain(store).await?);
+    std::future::pending().await
 }
 
-/// Runs `writer` and `tasks` until one fails. A halt stops `tasks` and is then recorded in the log.
+/// Returns the next of `handovers` with the store. If the validator cannot follow it, it is dropped.
+async fn wait_for_handover<E: Environment>(
+    service: &LinkService<E>,
+    head: &ChainHead,
+    released_store: oneshot::Receiver<Store>,
+    handovers: &mut mpsc::Receiver<Handover>,
+) -> (Store, Handover) {
+    let Services { config, progress, .. } = &service.services;
+    if let Some(handover) = handovers.recv().await
+        && handover.can_continue(config)
+        && !progress.read().is_transferring
+    {
+        head.request_stop();
+        if let Some(Ok(store)) = run_with_timeout(&service.context, STORE_RELEASE_TIMEOUT, released_store).await {
+            return (store, handover);
+        }
+    }
+    handovers.close();
+    std::future::pending().await
+}
+
+/// Runs `writer` and `tasks` until one fails, or until a handover. A halt stops `tasks` and is then recorded in the log.
 async fn run_tasks<E: Environment>(
     context: E,
-    service: &LinkService<E>,
-    writer: LogWriter<E>,
-    tasks: Vec<Task>,
-) -> Result<Infallible> {
+    Components { service, writer, tasks, head, released_store }: Components<E>,
+    handovers: &mut mpsc::Receiver<Handover>,
+) -> Result<(Store, Handover)> {
     let log = writer.get_log();
     let orderer = service.orderer.clone();
-    let mut writer = context.child("writer").spawn(|_| writer.run(move |effects| orderer.release_effects(effects)));
+    // The writer returns what it is stopped with, so that the log is opened again only after its last write.
+    let (stop_sender, stop) = oneshot::channel();
+    let stop = async { if let Ok(output) = stop.await { output } else { std::future::pending().await } };
+    let mut writer =
+        context.child("writer").spawn(|_| writer.run_until(stop, move |effects| orderer.release_effects(effects)));
+    let stop_writer = async {
+        _ = stop_sender.send(wait_for_handover(&service, &head, released_store, handovers).await);
+        std::future::pending::<Infallible>().await
+    };
     let tasks: Vec<_> = tasks.into_iter().map(|(name, task)| context.child(name).spawn(|_| task)).collect();
     let tasks = Handle::select(tasks);
     let halt_reason = tokio::select! {
@@ -239,13 +294,14 @@ async fn run_tasks<E: Environment>(
         result = &mut writer => return result?,
         result = tasks => match result? {
             Err(error) if matches!(error.downcast_ref(), Some(StoreError::ConflictingCheckpoint { .. })) => format!("{error:#}"),
-            result => return result,
+            Err(error) => return Err(error),
         },
+        never = stop_writer => match never {},
     };
     log.change_state(|state| state.status = LogStatus::Halted { reason: halt_reason.clone() });
     tokio::select! {
         biased;
-        result = writer => result?,
+        result = writer => result?.and(Err(HaltError(halt_reason).into())),
         () = log.wait_until_durable() => bail!(HaltError(halt_reason)),
     }
 }

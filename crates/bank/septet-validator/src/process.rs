@@ -13,10 +13,11 @@ use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, Genesis, Height, Role};
 use septet_link::{Environment, TokioContext, count_runtime_threads, run_process, run_without_signals};
 use septet_messages::validator::{LogReport, RestartConsent, RestartEpoch, SignedRestart, View};
 use septet_store::{ArchiveOptions, Disk as _, LocalDisk, Store, StoreError, StoreOptions};
+use tokio::sync::{mpsc, oneshot};
 
 use super::{
-    ArchiveSettings, Hooks, ValidatorConfig, archive::refill_after_disk_loss, background::run_with_low_priority,
-    faults::HaltError, log_identity::check_log_identity,
+    ArchiveSettings, Handover, Hooks, ValidatorConfig, archive::refill_after_disk_loss,
+    background::run_with_low_priority, faults::HaltError, log_identity::check_log_identity,
 };
 
 /// Only blocks below the store's snapshot are archived, so small segments need frequent snapshots.
@@ -221,6 +222,23 @@ pub fn run(directory: &BankDirectory) -> Result<()> {
     run_with_hooks(directory, Arc::new(()))
 }
 
+/// Returns the committee changes after which this process, which has started on `directory`, may keep its store open.
+fn accept_handovers(directory: &BankDirectory) -> mpsc::Receiver<Handover> {
+    let get_own_addresses = |directory: &BankDirectory| {
+        (directory.config.validator.listen, directory.config.get_addresses(directory.get_bank()).workers.clone())
+    };
+    let ((sender, handovers), own_addresses) = (mpsc::channel(1), get_own_addresses(directory));
+    septet_config::set_handover_handler(move |next| {
+        let (completion, is_complete) = oneshot::channel();
+        let validator_addresses = BankId::ALL.map(|bank| next.config.get_addresses(bank).validator);
+        let handover = Handover { committees: next.committees.clone(), validator_addresses, completion };
+        get_own_addresses(next) == own_addresses
+            && sender.try_send(handover).is_ok()
+            && futures::executor::block_on(is_complete).is_ok()
+    });
+    handovers
+}
+
 /// Like [`run`], with callbacks on the validator's output.
 pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Result<()> {
     let archive = &directory.config.archive;
@@ -243,10 +261,11 @@ pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Resul
         hooks,
     };
     let disk = Arc::new(open_disk(directory)?);
+    let handovers = accept_handovers(directory);
     let thread_count = count_runtime_threads(directory.config.get_thread_count(Role::Validator, 0));
     run_process(&get_data_directory(directory), thread_count, |context| async {
         check_log_identity(context.child("identity"), &get_data_directory(directory)).await?;
-        let Err(error) = super::start(context, config, disk, options).await;
+        let Err(error) = super::start_with_handovers(context, config, disk, options, handovers).await;
         Err(error)
     })
 }

@@ -17,7 +17,7 @@ pub struct Progress {
     pub mode: VotingMode,
     /// Whether the validator answers queries.
     pub is_ready: bool,
-    is_transferring: bool,
+    pub is_transferring: bool,
     pub finalized_height: Height,
     /// Time of the block at `finalized_height`.
     pub finalized_time_ms: u64,

@@ -252,13 +252,12 @@ fn measure_replayed_input() -> Result<()> {
     };
     let run_validator = async |context: TokioContext| {
         let disk = Arc::new(LocalDisk::open(&directory.path().join("ledger"))?);
-        let (service, writer, mut tasks) =
-            open_components(&context, config.clone(), disk, StoreOptions::default()).await?;
-        tasks.retain(|(name, _)| *name != "consensus");
-        let running = service.clone();
-        let validator = context
-            .child("validator")
-            .spawn(|context| async move { run_tasks(context, &running, writer, tasks).await });
+        let mut components = open_components(&context, config.clone(), disk, StoreOptions::default(), None).await?;
+        components.tasks.retain(|(name, _)| *name != "consensus");
+        let service = components.service.clone();
+        let validator = context.child("validator").spawn(|context| async move {
+            run_tasks(context, components, &mut tokio::sync::mpsc::channel(1).1).await.map(drop)
+        });
         let reader = service.certifier.get_reader();
         service.context.sleep(start_time.saturating_duration_since(Instant::now()) / 2).await;
         let replay = try_join3(

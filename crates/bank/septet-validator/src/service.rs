@@ -27,7 +27,7 @@ pub(super) struct LinkService<E: Environment> {
 }
 
 impl<E: Environment> LinkService<E> {
-    pub async fn start_server(self: Arc<Self>) -> anyhow::Result<()> {
+    async fn start_server(self: Arc<Self>) -> anyhow::Result<()> {
         let ValidatorConfig { committees, bank, signing_key, listen_address, .. } =
             ValidatorConfig::clone(&self.services.config);
         let committee = committees.get_newest();
@@ -52,6 +52,19 @@ impl<E: Environment> LinkService<E> {
             server.callers.contains(key)
         });
         Ok(())
+    }
+
+    /// The listener of the previous committee closes when the runtime next polls its aborted task.
+    pub async fn start_server_on_released_port(self: &Arc<Self>) -> anyhow::Result<()> {
+        const MAX_ATTEMPT_COUNT: u32 = 100;
+        const RETRY_DELAY: std::time::Duration = std::time::Duration::from_millis(5);
+        for _ in 1..MAX_ATTEMPT_COUNT {
+            if self.clone().start_server().await.is_ok() {
+                return Ok(());
+            }
+            self.context.sleep(RETRY_DELAY).await;
+        }
+        self.clone().start_server().await
     }
 
     async fn answer_request(self: Arc<Self>, caller_key: PublicKey, request: Request) -> Response {

@@ -308,7 +308,8 @@ impl Clients {
         self.commit_operation(Operation::Order(Approved { content: order, approvals })).await;
     }
 
-    pub(crate) async fn commit_operation(&self, operation: Operation) {
+    /// Submits `operation` to random banks until it commits.
+    pub async fn commit_operation(&self, operation: Operation) {
         loop {
             let bank = self.draw_bank();
             let (context, key) =

@@ -20,14 +20,15 @@ use septet_messages::{
     validator::{PeerMessage, ValidatorClient, ValidatorStatus},
 };
 use septet_store::{Disk as _, MemoryDisk, Store, StoreOptions};
-use septet_validator::{ArchiveSettings, Hooks};
+use septet_validator::{ArchiveSettings, Handover, Hooks};
 use septet_worker::Worker;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::{
     environment::{CrashKind, MachineConditions, ProcessResources, SimulatedContext, SimulatedNetwork},
     genesis::{COMMITTEES, GENESIS},
     monitor::{MessageFilter, Monitor, MonitoringHooks},
-    process::{ProcessId, WorkerSlot},
+    process::{ProcessId, ValidatorInputs, WorkerSlot},
 };
 
 pub const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -106,6 +107,7 @@ pub struct Cluster {
     processes: Mutex<BTreeMap<ProcessId, Process>>,
     /// The `committees.bin` of each bank, which is outside its data directory and so survives the loss of a disk.
     committees: Mutex<[CommitteeChain; BANK_COUNT]>,
+    validator_start_counts: Mutex<[u64; BANK_COUNT]>,
 }
 
 impl Cluster {
@@ -121,6 +123,7 @@ impl Cluster {
             archives: Mutex::default(),
             message_filter: Arc::default(),
             processes: Mutex::default(),
+            validator_start_counts: Mutex::default(),
             committees: Mutex::new(BankId::ALL.map(|_| COMMITTEES.clone())),
         };
         cluster.validators = BankId::ALL.map(|bank| cluster.connect_to_validator(bank, Role::Console, bank)).into();
@@ -172,8 +175,11 @@ impl Cluster {
 
     fn spawn_process(self: &Arc<Self>, id: ProcessId, disks: Disks) -> RunningProcess {
         let bank = id.get_bank();
+        self.validator_start_counts.lock()[bank.to_index()] += u64::from(id == ProcessId::Validator(bank));
         let context = self.create_context(bank, disks.runtime);
+        let committees = self.committees.lock()[bank.to_index()].clone();
         let hooks = Arc::new(MonitoringHooks {
+            committee_epoch: committees.get_newest().get_epoch().into(),
             resources: context.resources.clone(),
             bank,
             min_served_height: self.monitor.lock().served_height,
@@ -183,14 +189,14 @@ impl Cluster {
         });
         let (resources, worker_slot, cluster) = (context.resources.clone(), WorkerSlot::default(), self.clone());
         let (slot, archive) = (worker_slot.clone(), self.archives.lock().get(&bank).cloned());
-        let committees = self.committees.lock()[bank.to_index()].clone();
         let task = context.spawn(move |context| async move {
-            let (follower, validators) = (context.child("follower"), BankId::ALL.map(|bank| ProcessId::Validator(bank).get_address().into()));
+            let (follower, (sender, handovers)) = (context.child("follower"), mpsc::channel(1));
+            let inputs = ValidatorInputs { ledger_disk: disks.ledger, archive, hooks: hooks.clone(), handovers };
             let result = tokio::select! {
                 biased;
-                result = id.run(context, committees.clone(), disks.ledger, archive, hooks, slot) => result,
-                extended = wait_for_change(&follower, &committees, &validators), if id == ProcessId::Validator(bank) => {
-                    return cluster.change_committees(bank, extended);
+                result = id.run(context, committees.clone(), inputs, slot) => result,
+                () = cluster.follow_committees(&follower, &hooks, committees, sender), if id == ProcessId::Validator(bank) => {
+                    return cluster.restart_processes(ProcessId::list_processes(&[bank]));
                 }
             };
             cluster.record_exit(id, result.map_or_else(|error| format!("{error:#}"), |()| "no error".into()));
@@ -198,10 +204,38 @@ impl Cluster {
         RunningProcess { resources, worker_slot, _task: task.abort_on_drop() }
     }
 
-    /// Starts the running processes of `bank` again with `committees`, as each does when it learns of a new link.
-    fn change_committees(self: &Arc<Self>, bank: BankId, committees: CommitteeChain) {
-        self.committees.lock()[bank.to_index()] = committees;
-        for id in ProcessId::list_processes(&[bank]) {
+    /// Passes each new link to the validator of `bank`, and returns at the first for which it must start again.
+    async fn follow_committees(
+        self: &Arc<Self>,
+        context: &SimulatedContext,
+        MonitoringHooks { bank, committee_epoch, .. }: &MonitoringHooks,
+        mut committees: CommitteeChain,
+        handovers: mpsc::Sender<Handover>,
+    ) {
+        let (bank, validator_addresses) =
+            (*bank, BankId::ALL.map(|bank| ProcessId::Validator(bank).get_address().into()));
+        loop {
+            committees = wait_for_change(context, &committees, &validator_addresses).await;
+            self.committees.lock()[bank.to_index()] = committees.clone();
+            let (completion, is_complete) = oneshot::channel();
+            let handover = Handover { committees: committees.clone(), validator_addresses, completion };
+            if handovers.try_send(handover).is_err() || is_complete.await.is_err() {
+                return;
+            }
+            *committee_epoch.lock() = committees.get_newest().get_epoch();
+            let ids = ProcessId::list_processes(&[bank]).into_iter().filter(|&id| id != ProcessId::Validator(bank));
+            self.restart_processes(ids);
+        }
+    }
+
+    /// Returns how often the validator of `bank` has started, and so has opened its ledger store.
+    pub fn count_validator_starts(&self, bank: BankId) -> u64 {
+        self.validator_start_counts.lock()[bank.to_index()]
+    }
+
+    /// Starts those of `ids` again that run, as each does when it learns of a new link.
+    fn restart_processes(self: &Arc<Self>, ids: impl IntoIterator<Item = ProcessId>) {
+        for id in ids {
             let is_running = |process: &&Process| process.running.is_some();
             let is_failure_expected =
                 self.processes.lock().get(&id).filter(is_running).map(|process| process.is_failure_expected);

@@ -14,7 +14,7 @@ use commonware_cryptography::sha256;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature};
-use septet_ledger::Height;
+use septet_ledger::{CommitteeEpoch, Height};
 use septet_messages::validator::{Block, EngineChannel, PeerMessage, Response};
 use septet_validator::Hooks;
 
@@ -29,8 +29,8 @@ struct ViewVotes {
 /// The record of one run. It outlives every process and disk.
 #[derive(Clone, Default)]
 pub struct Monitor {
-    /// Keyed by bank, epoch and view.
-    votes: BTreeMap<(BankId, u64, u64), ViewVotes>,
+    /// Keyed by bank, committee, restart epoch and view.
+    votes: BTreeMap<(BankId, CommitteeEpoch, u64, u64), ViewVotes>,
     /// Keyed by height and block digest.
     checkpoint_signatures: BTreeMap<Height, BTreeMap<Digest, BTreeMap<BankId, Signature>>>,
     parent_digests: BTreeMap<Digest, Digest>,
@@ -49,7 +49,7 @@ pub struct Monitor {
 
 impl Monitor {
     pub fn count_voted_views(&self, bank: BankId) -> usize {
-        self.votes.range((bank, 0, 0)..=(bank, u64::MAX, u64::MAX)).count()
+        self.votes.range((bank, CommitteeEpoch(0), 0, 0)..=(bank, CommitteeEpoch(u16::MAX), u64::MAX, u64::MAX)).count()
     }
 
     /// Lets honest banks sign and serve other blocks than before, after a restart that may have lost certified ones.
@@ -58,9 +58,15 @@ impl Monitor {
         self.served_height = Height::ZERO;
     }
 
-    fn record_vote(&mut self, bank: BankId, epoch: u64, vote: &Vote<Scheme, sha256::Digest>) {
+    fn record_vote(
+        &mut self,
+        bank: BankId,
+        committee: CommitteeEpoch,
+        epoch: u64,
+        vote: &Vote<Scheme, sha256::Digest>,
+    ) {
         let view = vote.view().get();
-        let votes = self.votes.entry((bank, epoch, view)).or_default();
+        let votes = self.votes.entry((bank, committee, epoch, view)).or_default();
         let is_consistent = match vote {
             Vote::Notarize(vote) => *votes.block_digest.get_or_insert(vote.proposal.payload) == vote.proposal.payload,
             Vote::Nullify(_) => !*votes.is_finalize.get_or_insert(false),
@@ -86,11 +92,12 @@ impl Monitor {
         }
     }
 
-    fn record_message(&mut self, bank: BankId, message: &PeerMessage) {
+    fn record_message(&mut self, bank: BankId, committee: CommitteeEpoch, message: &PeerMessage) {
         match *message {
             PeerMessage::Engine { epoch, channel: EngineChannel::Votes, ref bytes } => {
                 self.record_vote(
                     bank,
+                    committee,
                     epoch.0,
                     &Vote::decode(bytes.clone()).expect("a validator sends only valid votes"),
                 );
@@ -136,6 +143,8 @@ pub type MessageFilter = Box<dyn FnMut(BankId, BankId, &PeerMessage) -> bool + S
 pub struct MonitoringHooks {
     pub resources: Arc<crate::environment::ProcessResources>,
     pub bank: BankId,
+    /// The committee in which the validator votes. A handover raises it.
+    pub committee_epoch: Mutex<CommitteeEpoch>,
     /// [`Monitor::served_height`] when the process started.
     pub min_served_height: Height,
     pub monitor: Arc<Mutex<Monitor>>,
@@ -159,7 +168,9 @@ impl Hooks for MonitoringHooks {
         // A task can run once more between a simulated crash and its abort. Its disk writes are lost and the network
         // drops what it sends, so those messages never existed.
         if self.resources.crash.lock().is_none() {
-            messages.iter().for_each(|message| self.monitor.lock().record_message(self.bank, message));
+            messages.iter().for_each(|message| {
+                self.monitor.lock().record_message(self.bank, *self.committee_epoch.lock(), message)
+            });
         }
         self.get_faulty_hooks().edit_messages(recipient, messages);
         if let Some(is_delivered) = &mut *self.message_filter.lock() {

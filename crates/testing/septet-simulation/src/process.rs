@@ -33,6 +33,14 @@ pub enum ProcessId {
 /// Holds the worker of a process once it has started.
 pub type WorkerSlot = Arc<OnceLock<Arc<Worker<SimulatedContext>>>>;
 
+/// What only a validator's process uses.
+pub(crate) struct ValidatorInputs {
+    pub ledger_disk: MemoryDisk,
+    pub archive: Option<ArchiveSettings>,
+    pub hooks: Arc<dyn Hooks>,
+    pub handovers: tokio::sync::mpsc::Receiver<validator::Handover>,
+}
+
 impl ProcessId {
     /// Returns the workers of `bank`. Banks 1 and 2 have two, and the others one.
     pub fn list_workers(bank: BankId) -> impl Iterator<Item = Self> {
@@ -64,14 +72,12 @@ impl ProcessId {
         ([127, 0, 0, self.get_bank().get()], port).into()
     }
 
-    /// Runs the process until it fails. Only a validator uses `ledger_disk`, `archive` and `hooks`.
+    /// Runs the process until it fails.
     pub(crate) async fn run(
         self,
         context: SimulatedContext,
         committees: CommitteeChain,
-        ledger_disk: MemoryDisk,
-        archive: Option<ArchiveSettings>,
-        hooks: Arc<dyn Hooks>,
+        ValidatorInputs { ledger_disk, archive, hooks, handovers }: ValidatorInputs,
         worker_slot: WorkerSlot,
     ) -> anyhow::Result<()> {
         let (bank, listen_address) = (self.get_bank(), self.get_address());
@@ -90,7 +96,14 @@ impl ProcessId {
                     archive,
                     hooks,
                 };
-                match validator::start(context, config, Arc::new(ledger_disk), StoreOptions::deterministic()).await? {}
+                match validator::start_with_handovers(
+                    context,
+                    config,
+                    Arc::new(ledger_disk),
+                    StoreOptions::deterministic(),
+                    handovers,
+                )
+                .await? {}
             }
             Self::Worker(_, worker_index) => {
                 let signing_key = derive_link_key(bank, Role::Worker);

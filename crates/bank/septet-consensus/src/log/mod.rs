@@ -296,7 +296,19 @@ impl<E: Environment> LogWriter<E> {
     }
 
     /// Writes records and passes effects to `release`, in order, until a write fails.
-    pub async fn run(mut self, mut release: impl FnMut(Vec<Effect>)) -> anyhow::Result<Infallible> {
+    pub async fn run(self, release: impl FnMut(Vec<Effect>)) -> anyhow::Result<Infallible> {
+        self.run_until(std::future::pending(), release).await
+    }
+
+    /// Like [`Self::run`], but returns the output of `stop` between two writes, so that the log can be opened again.
+    ///
+    /// As in a crash, the queued records are lost, and so are the effects that wait for them.
+    pub async fn run_until<T>(
+        mut self,
+        stop: impl Future<Output = T>,
+        mut release: impl FnMut(Vec<Effect>),
+    ) -> anyhow::Result<T> {
+        let mut stop = std::pin::pin!(stop);
         let mut write_timer = Box::pin(self.context.sleep(MAX_WRITE_DELAY));
         let mut broadcast_timer = None;
         loop {
@@ -307,6 +319,7 @@ impl<E: Environment> LogWriter<E> {
             };
             let (is_write_due, is_broadcast_due) = tokio::select! {
                 biased;
+                output = &mut stop => return Ok(output),
                 () = &mut write_timer => (true, false),
                 Some(()) = OptionFuture::from(broadcast_timer.as_mut()) => (false, true),
                 () = self.log.0.wait_until(has_work) => (false, false),

@@ -48,7 +48,7 @@ impl Reader {
         self.get_tables().gap_end_height.lock().is_some()
     }
 
-    /// Returns the backfill of the blocks that an install has skipped, if any are missing. Only one may run at a time.
+    /// Returns the backfill of the blocks that an install has skipped, if any are missing and no other exists.
     ///
     /// There is none until a block follows the gap, since another install may extend it.
     pub fn start_backfill(&self) -> Result<Option<Backfill>> {

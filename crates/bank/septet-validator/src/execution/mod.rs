@@ -7,7 +7,10 @@ mod fetcher;
 mod pending;
 mod pipeline;
 
-use std::{convert::Infallible, sync::Arc};
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use septet_ledger::Height;
 use septet_link::{Environment, Watched, run_blocking};
@@ -26,9 +29,18 @@ use super::{
 
 /// The valid block of the highest round. Execution speculates on the chain that ends there.
 #[derive(Default)]
-pub struct ChainHead(Watched<Option<Arc<HashedBlock>>>);
+pub struct ChainHead(Watched<Option<Arc<HashedBlock>>>, AtomicBool);
 
 impl ChainHead {
+    /// Makes execution complete its final blocks and return the store.
+    pub fn request_stop(&self) {
+        self.0.update(|_| self.1.store(true, Ordering::Release));
+    }
+
+    fn is_stop_requested(&self) -> bool {
+        self.1.load(Ordering::Acquire)
+    }
+
     /// Offers a valid or notarized `block`.
     pub fn offer_block(&self, block: &Arc<HashedBlock>) {
         let is_newer =
@@ -51,7 +63,9 @@ pub(super) struct ChainExecutor<E> {
 
 impl<E: Environment> ChainExecutor<E> {
     /// Executes blocks in order, and uses state transfer when they are unavailable or too many.
-    pub async fn execute_chain(self, mut store: Store) -> anyhow::Result<Infallible> {
+    ///
+    /// After [`ChainHead::request_stop`], it returns the store with all its blocks synced.
+    pub async fn execute_chain(self, mut store: Store) -> anyhow::Result<Store> {
         let Self { context, services, chain, certifier, .. } = &self;
         let root = Block::create_root(&services.config.committees);
         let mut unavailable_height = Height::ZERO;
@@ -59,6 +73,9 @@ impl<E: Environment> ChainExecutor<E> {
             // The blocks of earlier committees come only from the peers' stores.
             if store.get_checkpoint().height >= root.height {
                 store = Pipeline::new(&self, store, &root, unavailable_height).run_until_behind().await?;
+            }
+            if self.head.is_stop_requested() {
+                return Ok(store);
             }
             let rollback_height = services.progress.read().rollback_height;
             if let Some(height) = rollback_height {

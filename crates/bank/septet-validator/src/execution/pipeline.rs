@@ -99,13 +99,14 @@ impl<'a, E: Environment> Pipeline<'a, E> {
         }
     }
 
-    /// Returns the store, with all its blocks synced, once it needs state transfer or a rollback.
+    /// Returns the store, with all its blocks synced, once it needs state transfer or a rollback, or must stop.
     pub async fn run_until_behind(mut self) -> Result<Store> {
         let ChainExecutor { context, chain, head, certifier, .. } = self.executor;
         let mut tick = Box::pin(context.sleep(TICK_INTERVAL));
         loop {
             let chain_update = chain.wait_for_update();
             let head_update = head.0.wait_for_update();
+            self.is_behind |= head.is_stop_requested();
             if let Err(reason) = self.follow_consensus() {
                 self.executor.services.faults.halt_bank(reason);
                 return std::future::pending().await;

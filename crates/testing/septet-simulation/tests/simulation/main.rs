@@ -6,6 +6,7 @@ mod abandoned_certificates;
 mod archived_snapshots;
 mod byzantine;
 mod clocks;
+mod committees;
 mod duplicates;
 mod leaders;
 mod ledger_copies;
