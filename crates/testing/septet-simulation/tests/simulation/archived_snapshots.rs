@@ -23,7 +23,9 @@ use septet_simulation::{Clients, Cluster, CrashKind, DiskImages};
 use septet_store::{ArchiveOptions, Archiver, ObjectStorage};
 use septet_validator::{ArchiveSettings, Hooks};
 
-use crate::{BANKS, restart_roots::erase_and_seal_logs, run_scenario, settle_payments, snapshots::MIN_TRANSFER_LAG};
+use crate::{
+    BANKS, restart_roots::erase_and_seal_logs, run_scenario, run_seeds, settle_payments, snapshots::MIN_TRANSFER_LAG,
+};
 
 #[derive(Default)]
 struct MemoryStorage {
@@ -142,13 +144,10 @@ impl Hooks for Peer {
 /// `SEPTET_ADOPTION_SEEDS` sets the number of seeds. Odd seeds also lose the archive.
 #[test]
 fn adopts_archived_segments_despite_two_faulty_banks_and_a_power_loss() {
-    let seed_count = std::env::var("SEPTET_ADOPTION_SEEDS").map_or(2, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
-        run_scenario(seed, async |cluster, clients| adopt_segments(cluster, clients, seed).await);
-    }
+    run_seeds("SEPTET_ADOPTION_SEEDS", 2, adopt_segments);
 }
 
-async fn adopt_segments(cluster: &Arc<Cluster>, clients: &Clients, seed: u64) -> Result<()> {
+async fn adopt_segments(cluster: &Arc<Cluster>, clients: &Arc<Clients>, seed: u64) -> Result<()> {
     let options = ArchiveOptions { retention: Duration::from_secs(5), segment_size: 16 << 10 };
     let storages = BANKS.map(|_| Arc::new(MemoryStorage::default()));
     let peers = BANKS.map(|bank| Arc::new(Peer { is_faulty: BANKS[5..].contains(&bank), ..Peer::default() }));

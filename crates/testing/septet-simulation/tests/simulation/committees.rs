@@ -9,7 +9,7 @@ use septet_fixtures::add_approvals;
 use septet_ledger::{MemberReplacement, NewKeys, Operation, Resolution, ResolutionAction};
 use septet_simulation::{Clients, Cluster, CrashKind};
 
-use crate::{BANKS, assert_within, run_scenario, settle_payments};
+use crate::{BANKS, assert_within, run_scenario, run_seeds, settle_payments};
 
 async fn rename_bank(cluster: &Cluster, clients: &Clients, bank: BankId) {
     let committee = cluster.get_committees().get_newest().clone();
@@ -48,10 +48,7 @@ fn restarts_only_the_changed_validator() {
 /// `SEPTET_HANDOVER_SEEDS` sets the number of seeds.
 #[test]
 fn keeps_every_payment_and_vote_through_changes_with_crashes_and_slow_disks() {
-    let seed_count = std::env::var("SEPTET_HANDOVER_SEEDS").map_or(3, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
-        run_scenario(seed, async |cluster, clients| change_committees_under_faults(cluster, clients, seed).await);
-    }
+    run_seeds("SEPTET_HANDOVER_SEEDS", 3, change_committees_under_faults);
 }
 
 async fn change_committees_under_faults(cluster: &Arc<Cluster>, clients: &Arc<Clients>, seed: u64) -> Result<()> {

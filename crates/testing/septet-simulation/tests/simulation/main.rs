@@ -47,6 +47,24 @@ fn run_scenario(seed: u64, scenario: impl AsyncFnOnce(&Arc<Cluster>, &Arc<Client
     result.unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
 }
 
+/// Runs `scenario` for as many seeds as the environment `variable` says, or else for `default_count`, on up to 16 threads.
+fn run_seeds(
+    variable: &str,
+    default_count: u64,
+    scenario: impl AsyncFn(&Arc<Cluster>, &Arc<Clients>, u64) -> Result<()> + Sync,
+) {
+    const THREAD_COUNT: u64 = 16;
+    let seed_count = std::env::var(variable).map_or(default_count, |count| count.parse().unwrap());
+    let run_from = |first_seed| {
+        for seed in (first_seed..seed_count).step_by(THREAD_COUNT as usize) {
+            run_scenario(seed, async |cluster, clients| scenario(cluster, clients, seed).await);
+        }
+    };
+    std::thread::scope(|scope| {
+        (0..THREAD_COUNT.min(seed_count)).for_each(|first_seed| _ = scope.spawn(move || run_from(first_seed)));
+    });
+}
+
 /// Makes `count` payments in sequence and returns the highest latency.
 async fn settle_payments(clients: &Clients, count: usize) -> Result<Duration> {
     let mut max_latency = Duration::ZERO;
