@@ -365,24 +365,28 @@ async fn reports_concurrent_payments_to_a_listening_wallet() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn searches_a_large_ledger_only_after_a_sign_of_another_copy() {
+async fn searches_only_the_outputs_since_the_last_sync_and_revokes_a_lost_payment() {
+    const OPERATION_COUNT: usize = 2_100;
     let network = Network::start().await;
     let user = User::create(&network, 1_000).await;
-    let (backup, withdrawal) =
-        (user.create_backup(), ["withdraw", "--amount", "1", "--beneficiary", "DE02120300000000202051"]);
-    user.run_command(&withdrawal).await;
-    network.commit_outputs(&[None; 2_100]).await;
+    let create_arguments = |amount| ["withdraw", "--amount", amount, "--beneficiary", "DE02120300000000202051"];
+    network.commit_outputs(&[None; OPERATION_COUNT]).await;
     network.wait_for_anchor().await;
-    let sync_and_count_lookups = async |expected: &str| {
-        user.gateways.take_exchanges();
-        assert_eq!(user.sync_balance().await, expected);
-        let exchanges = user.gateways.take_exchanges();
-        exchanges.iter().flat_map(Exchange::list_tables).filter(|table| matches!(table, Table::Directory(_))).count()
-    };
-    // No snapshot shows the withdrawal, so only the files can tell that they are a copy.
+    user.sync_balance().await;
+    // No earlier search has had the nullifier of the new state.
+    user.run_command(&create_arguments("1")).await;
+    user.gateways.take_exchanges();
+    assert_eq!(user.sync_balance().await, "9.00");
+    let get_start = |table| if let Table::Directory(layout) = table { Some(layout.positions.start) } else { None };
+    let start = user.gateways.take_exchanges().iter().flat_map(Exchange::list_tables).filter_map(get_start).min();
+    assert!(start > Some(OPERATION_COUNT as u64), "the search starts at {start:?}");
+
+    // The ledger has no trace of the pending withdrawal, so only the files can tell that they are a copy.
+    let backup = user.create_backup();
+    let pending = user.intercept_payment(&create_arguments("2"), 0).await.unwrap();
     user.restore_backup(&backup);
-    assert_ne!(sync_and_count_lookups("9.00").await, 0);
-    network.commit_outputs(&[None; 2_100]).await;
+    assert_eq!(user.get_error_code(&create_arguments("20")).await, "insufficient_funds");
+    crate::old_copies::deliver_payment(network.clients[0].clone(), pending).await;
     network.wait_for_anchor().await;
-    assert_eq!(sync_and_count_lookups("9.00").await, 0);
+    assert_eq!(user.sync_balance().await, "9.00");
 }
