@@ -73,6 +73,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 |---|---|
 | [execution-speed](execution-speed.md) | How a validator executes and stores 100,000 payments/s. |
 | [validator-data-path](validator-data-path.md) | How payment bodies move through the validator. |
+| [index-shards](index-shards.md) | How the nullifier index moves to other machines of a bank. |
 | [index-engine](index-engine.md) | The choice of a storage engine for the nullifier index. |
 | [segment-log](segment-log.md) | The append-only log that the batch log and the consensus log share. |
 | [archive](archive.md) | Moving old history to object storage. |

@@ -17,6 +17,7 @@ tests:
       - { series: 'septet_executed_height', values: 0+600x90 }
       - { series: 'septet_disk_available_bytes', values: 1e12-1e6x90 }
       - { series: 'septet_store_missing_blocks', values: 0x90 }
+      - { series: 'septet_incomplete_shards', values: 0x90 }
       - { series: 'septet_store_index_repairs_total', values: 0x90 }
       - { series: 'septet_snapshot_mismatches_total', values: 0x90 }
       - { series: 'septet_worker_api_errors_total{code="overloaded"}', values: 0+10x90 }
@@ -57,6 +58,7 @@ tests:
       - { series: 'septet_http_evicted_connections_total{cause="drained"}', values: 0+9x90 }
       - { series: 'septet_tls_certificate_expiry_time_seconds', values: 1e6x90 }
       - { series: 'septet_custodian_has_key_share', values: 0x90 }
+      - { series: 'septet_incomplete_shards', values: 1x90 }
       - { series: 'septet_custodian_bad_dealings', values: 1x90 }
       - { series: 'septet_console_waiting_orders{awaited_role="maker"}', values: 1x40 0x49 }
       - { series: 'septet_console_waiting_orders{awaited_role="checker"}', values: 0x40 1x49 }
@@ -79,6 +81,7 @@ tests:
           - { labels: '{alertname="SeptetDiskFillsWithinTwoWeeks"}', value: 1 }
           - { labels: '{alertname="SeptetDiskAlmostFull"}', value: 1 }
           - { labels: '{alertname="SeptetHistoryIncomplete"}', value: 1 }
+          - { labels: '{alertname="SeptetShardsIncomplete"}', value: 1 }
           - { labels: '{alertname="SeptetIndexRepaired"}', value: 1 }
           - { labels: '{alertname="SeptetHistoryRepaired"}', value: 1 }
           - { labels: '{alertname="SeptetArchiveFailing"}', value: 1 }

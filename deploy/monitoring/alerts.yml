@@ -68,6 +68,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The validator is still restoring {{ $value }} old blocks, and cannot serve their payments. No other bank may replace its disk meanwhile."
+      - alert: SeptetShardsIncomplete
+        expr: septet_incomplete_shards > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $value }} shards of the key index lack a current copy, so the validator's own index grows. `septet shard status` names the machine."
       - alert: SeptetIndexRepaired
         expr: septet_store_index_repairs_total > 0
         for: 0s

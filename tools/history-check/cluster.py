@@ -23,6 +23,7 @@ from ledger_format import BANKS, HOSTS, RELAYS, Json
 from recorder import ENVIRONMENT, Connection, Recorder
 
 NO_BANK = 0
+SHARD_BASE_PORT = 7900
 WORKLOAD = """seed = {seed}
 wallet_count = {base_wallet_count}
 preloaded_nullifier_count = 10000
@@ -152,6 +153,23 @@ class ServiceProcess(BankProcess):
         return ["septet", self.role, "run", "--directory", str(self.directory)]
 
 
+class ShardProcess(BankProcess):
+    """A shard machine. Its directory is on its bank's disk, so it shares that bank's power losses."""
+
+    def __init__(self, cluster: Cluster, bank: int, index: int) -> None:
+        self.address = f"127.0.{bank}.1:{SHARD_BASE_PORT + 2 * index}"
+        settings = {"metrics_listen": f"127.0.{bank}.1:{SHARD_BASE_PORT + 2 * index + 1}"}
+        super().__init__(cluster, bank, "shard", index, settings, 41009 + 10 * bank)
+        self.name = f"{bank}-shard{index}"
+        self.log_path = self.log_path.with_stem(self.name)
+        self.directory = cluster.get_directory(bank) / f"shard-{index}"
+        self.key_path = cluster.work_directory / f"shard-{bank}.key"
+
+    def build_command(self) -> list[str]:
+        options = ["--directory", str(self.directory), "--key-file", str(self.key_path), "--listen", self.address]
+        return ["septet", "shard", "run", *options, "--metrics-listen", self.settings["metrics_listen"]]
+
+
 class Cluster:
     def __init__(self, arguments: Namespace, recorder: Recorder) -> None:
         self.arguments, self.recorder = arguments, recorder
@@ -162,6 +180,7 @@ class Cluster:
         self.library_path, self.is_stopped = self.work_directory / "disk_faults.so", False
         self.network: Json = {}
         self.processes: list[BankProcess] = []
+        self.shard_machines: list[ShardProcess] = []
         self.services: dict[str, ServiceProcess] = {}
         self.disks: dict[int, Disk] = {}
         self.full_disk_end_times = dict.fromkeys([NO_BANK, *BANKS], 0.0)
@@ -225,6 +244,7 @@ class Cluster:
                 text = re.sub(r"retention_seconds = \d+", f"retention_seconds = {arguments.retention_s}", text)
                 text = re.sub(r"segment_size = \d+", f"segment_size = {arguments.segment_size}", text)
             (directory / "bank.toml").write_text(text)
+            self.create_shard_machines(bank)
             self.disks[bank].sync_writes()
             settings = tomllib.loads(text)
             tables = [(role, 0, settings[role]) for role in ("validator", "custodian", "console")]
@@ -235,6 +255,18 @@ class Cluster:
         self.set_disk_faults(NO_BANK)
         self.services = {name: ServiceProcess(self, name) for name in RELAYS + HOSTS}
         self.processes += self.services.values()
+
+    def create_shard_machines(self, bank: int) -> None:
+        """Banks with an even number get one machine more than --shard-machine-count."""
+        if not (count := self.arguments.shard_machine_count):
+            return
+        machines = [ShardProcess(self, bank, index) for index in range(count + 1 - bank % 2)]
+        for words in (["init"], ["add", "--no-wait", *[machine.address for machine in machines]]):
+            command = ["septet", "shard", *words, "--directory", str(self.get_directory(bank))]
+            subprocess.run(command, check=True, capture_output=True)
+        shutil.copy(self.get_directory(bank) / "shards/shard.key", machines[0].key_path)
+        self.shard_machines += machines
+        self.processes += machines
 
     def start_banks(self) -> None:
         for process in self.processes:

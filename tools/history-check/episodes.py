@@ -33,6 +33,7 @@ TRANSIENT_FAULTS = [
     "fail_archive",
 ]
 DESTRUCTIVE_FAULTS = ["wipe", "wipe_part", "restore_data", "restore_ledger", "restore_console"]
+SHARD_EPISODE = "lose_shard_machines"
 EPISODES = [
     "minority",
     "minority",
@@ -91,6 +92,11 @@ class EpisodeRunner:
                 self.injector.enter_fault(
                     stack, self.injector.choose_fault(DESTRUCTIVE_FAULTS * 2 + TRANSIENT_FAULTS), banks[1]
                 )
+            elif kind == SHARD_EPISODE:
+                banks = list(BANKS)
+                stack.enter_context(self.injector.record_fault(kind, banks))
+                stack.enter_context(self.injector.lose_shard_machines())
+                self.cluster.wait_for_new_entry(honest_banks)
             elif kind == "split":
                 banks = self.random.sample(BANKS, 7)
                 stack.enter_context(self.injector.cut_links(banks[:3], banks[3:]))

@@ -279,6 +279,24 @@ class FaultInjector:
             )
         yield
 
+    @contextmanager
+    def lose_shard_machines(self) -> Iterator[None]:
+        """Kills, pauses or erases one machine of every bank. It erases only first ones, so no shard is lost."""
+        name = self.random.choice(["kill", "pause", "erase"])
+        index = 0 if name == "erase" else self.random.randrange(self.arguments.shard_machine_count)
+        machines = [machine for machine in self.cluster.shard_machines if machine.worker_index == index]
+        self.recorder.write_event("fault_detail", shard_fault=name, machine_index=index)
+        with ExitStack() as stack:
+            for machine in machines:
+                if name == "pause":
+                    machine.send_signal(signal.SIGSTOP)
+                    stack.callback(machine.send_signal, signal.SIGCONT)
+                else:
+                    stack.enter_context(self.stop_processes([machine]))
+                if name == "erase":
+                    shutil.rmtree(machine.directory)
+            yield
+
     def get_backup_path(self, bank: int, name: str) -> Path:
         return self.cluster.work_directory / f"backup-{bank}-{name}"
 

@@ -14,7 +14,7 @@ from pathlib import Path
 
 from clients import Clients
 from cluster import Cluster
-from episodes import EPISODES, EpisodeRunner
+from episodes import EPISODES, SHARD_EPISODE, EpisodeRunner
 from faults import FaultInjector
 from final_state import read_final_state
 from governance import Governance
@@ -33,6 +33,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=100, help="background payments per second, or 0")
     parser.add_argument("--base-wallet-count", type=int, default=60_000, help="notes in the base state")
     parser.add_argument("--two-worker-bank-count", type=int, default=2, help="banks that have a second worker")
+    parser.add_argument(
+        "--shard-machine-count", type=int, default=0, help=f"of each bank, 0 or at least 2; adds {SHARD_EPISODE}"
+    )
     parser.add_argument(
         "--preloaded-payment-count",
         type=int,
@@ -77,7 +80,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--hold-s", type=int, default=0, help="after a violation, keep the banks running while the file `hold` exists"
     )
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.shard_machine_count:
+        arguments.episodes = arguments.episodes + [SHARD_EPISODE] * max(1, len(arguments.episodes) // 3)
+    return arguments
 
 
 def main() -> int:

@@ -28,6 +28,11 @@ pub fn get_service_base_port(base_port: u16, worker_count: usize) -> u16 {
     (usize::from(base_port) + BANK_COUNT * BankLayout::count_ports(worker_count)).try_into().unwrap_or(u16::MAX)
 }
 
+/// Returns the first port after those of the services, from which shard machines take theirs.
+pub fn get_shard_base_port(base_port: u16, worker_count: usize) -> u16 {
+    get_service_base_port(base_port, worker_count).saturating_add(SERVICE_PORT_COUNT as u16)
+}
+
 /// A block of free ports. No other reservation takes the block while this one exists, even while its banks are down.
 pub struct PortReservation {
     base_port: u16,

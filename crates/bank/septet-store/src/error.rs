@@ -35,6 +35,9 @@ pub enum StoreError {
     /// A read needs history that the store lacks at present. This error alone leaves the store usable.
     #[error("{file} lacks the history at offset {offset}")]
     HistoryUnavailable { file: String, offset: u64 },
+    /// No copy of a shard of the key index has answered. A lookup that fails with it can be repeated.
+    #[error("no machine answers for shard {shard} of the key index: {cause}")]
+    ShardUnavailable { shard: u8, cause: String },
     /// The caller passed a block or certificate that does not extend the executed blocks.
     #[error("invalid store input: {0}")]
     InvalidInput(String),

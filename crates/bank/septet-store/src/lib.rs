@@ -27,6 +27,7 @@ mod record_array;
 mod recovery;
 mod rollback;
 mod segmented_file;
+mod shards;
 mod snapshot;
 mod store;
 mod streams;
@@ -43,5 +44,9 @@ pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};
 pub use error::{ImportError, StoreError};
 pub use preparer::{PreparedBlock, Preparer};
 pub use reader::{IndexCheck, KeyRepair, Reader};
+pub use shards::{
+    MemoryShards, SHARD_COPY_COUNT, SHARD_COUNT, ShardFault, ShardLink, ShardReport, ShardRequest, ShardResponder,
+    ShardResponse, ShardStore, attach_shard_link,
+};
 pub use snapshot::{Install, InstallTask, SnapshotBuilder};
 pub use store::{ExecutedBlock, Store, StoreOptions, TransferProgress};

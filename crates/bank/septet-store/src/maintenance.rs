@@ -1,4 +1,4 @@
-//! Snapshots, compaction and writeback. Each has its own thread, so a long compaction never delays a snapshot.
+//! Snapshots, compaction, writeback and the shards. Each has its own thread, so a long compaction never delays a snapshot.
 
 use crate::{
     disk::BACKGROUND_SYNC_SIZE,
@@ -6,6 +6,7 @@ use crate::{
     index::{ALL_LEVELS, Index, LARGE_LEVELS, SMALL_LEVELS},
     manifest::Snapshot,
     segmented_file::SegmentedFile,
+    shards::balance_shards,
     tables::Tables,
 };
 use itertools::Itertools as _;
@@ -17,10 +18,15 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread::{self, JoinHandle},
+    time::Duration,
 };
 
 /// The source levels of each compaction thread. Large merges run in parallel, and never delay a small one.
 const COMPACTION_LEVELS: [RangeInclusive<u8>; 4] = [SMALL_LEVELS, LARGE_LEVELS, LARGE_LEVELS, LARGE_LEVELS];
+/// The pause between two passes over the shards.
+const SHARD_PASS_INTERVAL: Duration = Duration::from_secs(1);
+/// Without background threads, one write in this many runs a pass.
+const WRITES_PER_SHARD_PASS: u64 = 4;
 
 pub(crate) struct Maintenance {
     shared: Arc<SharedState>,
@@ -29,6 +35,8 @@ pub(crate) struct Maintenance {
     /// By [`COMPACTION_LEVELS`].
     compaction_threads: [Option<JoinHandle<()>>; COMPACTION_LEVELS.len()],
     writeback_thread: Option<JoinHandle<()>>,
+    shard_thread: Option<JoinHandle<()>>,
+    write_count: u64,
 }
 
 struct SharedState {
@@ -46,6 +54,8 @@ impl Maintenance {
             snapshot_thread: None,
             compaction_threads: Default::default(),
             writeback_thread: None,
+            shard_thread: None,
+            write_count: 0,
         }
     }
 
@@ -95,6 +105,19 @@ impl Maintenance {
         }
     }
 
+    /// Its thread runs until the store closes, so that a lost copy is replaced while the ledger is idle too.
+    pub fn start_shard_balancer_if_needed(&mut self) {
+        self.write_count += 1;
+        if self.shared.tables.keys.shards.link.is_none() || self.shard_thread.is_some() {
+            return;
+        }
+        if self.use_background_threads {
+            self.shard_thread = self.start_task(SharedState::run_shard_passes);
+        } else if self.write_count.is_multiple_of(WRITES_PER_SHARD_PASS) {
+            self.start_task(|shared| balance_shards(&shared.tables, &shared.is_cancelled));
+        }
+    }
+
     fn start_task(&self, task: impl FnOnce(&SharedState) -> Result<()> + Send + 'static) -> Option<JoinHandle<()>> {
         let shared = self.shared.clone();
         let run_task = move || task(&shared).unwrap_or_else(|error| shared.tables.record_failure(&error));
@@ -109,6 +132,8 @@ impl Maintenance {
 impl Drop for Maintenance {
     fn drop(&mut self) {
         self.shared.is_cancelled.store(true, Ordering::Relaxed);
+        self.shard_thread.iter().for_each(|thread| thread.thread().unpark());
+        join_thread(&mut self.shard_thread);
         join_thread(&mut self.snapshot_thread);
         self.compaction_threads.iter_mut().for_each(join_thread);
         join_thread(&mut self.writeback_thread);
@@ -154,8 +179,18 @@ impl SharedState {
         self.tables.commit_changes(Some(snapshot), changes)
     }
 
+    fn run_shard_passes(&self) -> Result<()> {
+        while !self.is_cancelled.load(Ordering::Relaxed) {
+            self.tables.check_failure()?;
+            balance_shards(&self.tables, &self.is_cancelled)?;
+            thread::park_timeout(SHARD_PASS_INTERVAL);
+        }
+        Ok(())
+    }
+
     fn compact_indexes(&self, levels: RangeInclusive<u8>) -> Result<()> {
         loop {
+            let _guard = self.tables.keys.merge_lock.read();
             let mut changes = Vec::new();
             for index in self.list_indexes() {
                 changes

@@ -7,6 +7,7 @@ use crate::{
     error::{Result, StoreError},
     frame::{FIRST_FORMAT_VERSION, MANIFEST_VERSION, append_frame, decode_payload, split_frame},
     index::RunDescriptor,
+    shards::ShardMap,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::NoteFrontier;
@@ -31,12 +32,13 @@ impl Snapshot {
     }
 }
 
-/// The runs hold exactly the keys and tags of the blocks up to the snapshot.
+/// The runs and the shards hold exactly the keys and tags of the blocks up to the snapshot.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
     pub snapshot: Snapshot,
     pub key_runs: Vec<RunDescriptor>,
     pub tag_runs: Vec<RunDescriptor>,
+    pub shard_map: ShardMap,
     /// The chunks of a large `snapshot`, once this process has written them.
     #[borsh(skip)]
     pub snapshot_chunks: Option<ChunkList>,
@@ -55,7 +57,8 @@ impl Manifest {
         key_runs: Vec<RunDescriptor>,
     ) -> Result<Self> {
         let snapshot = Snapshot { executor: Executor::new(genesis.clone(), notes).to_snapshot(), log_size: 0 };
-        let mut manifest = Self { snapshot, key_runs, tag_runs: Vec::new(), snapshot_chunks: None };
+        let mut manifest =
+            Self { snapshot, key_runs, tag_runs: Vec::new(), shard_map: ShardMap::default(), snapshot_chunks: None };
         manifest.write_file(directory)?;
         Ok(manifest)
     }
@@ -108,7 +111,7 @@ impl Manifest {
 
     /// Encodes `snapshot` only if `snapshot_chunks` is `None`, which the caller must ensure when it replaces `snapshot`.
     pub fn write_file(&mut self, directory: &Directory) -> Result<()> {
-        let runs = septet_crypto::encode(&(&self.key_runs, &self.tag_runs));
+        let runs = septet_crypto::encode(&(&self.key_runs, &self.tag_runs, &self.shard_map));
         if let Some(chunks) = &self.snapshot_chunks {
             return chunks.write_file(directory, FILE_NAME, &runs);
         }

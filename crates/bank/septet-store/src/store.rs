@@ -106,7 +106,7 @@ pub(crate) enum BlockSource {
     Log,
 }
 
-/// Keeps the ledger. Every call blocks, and every [`StoreError`] is permanent.
+/// Keeps the ledger. Every call blocks, and every [`StoreError`] but [`StoreError::ShardUnavailable`] is permanent.
 pub struct Store {
     genesis: Genesis,
     /// The state after the last committed block.
@@ -147,6 +147,7 @@ impl Store {
         };
         store.next_snapshot_cost = store.get_replay_cost() + options.draw_first_interval();
         store.replay_log()?;
+        store.maintenance.start_shard_balancer_if_needed();
         Ok(store)
     }
 
@@ -201,9 +202,14 @@ impl Store {
     pub fn import_chunk(&mut self, chunk: BlockChunk) -> Result<TransferProgress, ImportError> {
         chunk.verify(&self.tables.committees.get_current(), self.get_state())?;
         self.run_write(|store| {
-            store.apply_recorded_blocks(chunk.blocks, BlockSource::Network)?;
-            store.reader.sync_blocks()
-        })?;
+            match store.apply_recorded_blocks(chunk.blocks, BlockSource::Network) {
+                // The blocks before the failed lookup stay, and the next chunk follows them.
+                result @ (Ok(_) | Err(StoreError::ShardUnavailable { .. })) => {
+                    store.reader.sync_blocks().map(|_| result)
+                }
+                Err(error) => Err(error),
+            }
+        })??;
         let (height, target_height) = (self.get_checkpoint().height, chunk.certified_checkpoint.checkpoint.height);
         let is_complete = height >= target_height;
         if is_complete {
@@ -245,6 +251,7 @@ impl Store {
     fn write_blocks(&mut self, blocks: &[Arc<PreparedBlock>], source: BlockSource) -> Result<()> {
         let Some(last) = blocks.last() else { return Ok(()) };
         self.check_parents(blocks)?;
+        self.tables.check_shard_versions(self.get_checkpoint().entry_count)?;
         let Self { batch, tables, .. } = self;
         let insert_keys = || blocks.iter().for_each(|block| tables.insert_keys(&block.result));
         let insert_tags = || blocks.iter().for_each(|block| tables.insert_tags(&block.result));
@@ -303,6 +310,7 @@ impl Store {
         }
         self.maintenance.start_compaction_if_needed();
         self.maintenance.start_writeback_if_needed();
+        self.maintenance.start_shard_balancer_if_needed();
         Ok(())
     }
 

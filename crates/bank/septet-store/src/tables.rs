@@ -14,12 +14,12 @@ use crate::{
     manifest::{Manifest, Snapshot},
     record_array::Record,
     segmented_file::Mask,
-    snapshot::{Catalog, open_manifest},
+    shards::ShardClient,
+    snapshot::{Catalog, InstallRecord, open_manifest},
     streams::{MerkleLog, Streams},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use septet_crypto::{Digest, FieldElement};
 use septet_ledger::{
     Checkpoint, Genesis, Height, LedgerEntry, Operation, Sequence,
@@ -158,7 +158,11 @@ impl Tables {
             archive,
             has_backfill: false.into(),
             saved_prefix_end: Mutex::new(gap.as_ref().and_then(Gap::find_prefix_end)),
-            keys: open_index("keys", KeyKind::Unique, &manifest.key_runs)?,
+            keys: open_index("keys", KeyKind::Unique, &manifest.key_runs)?.with_shards(ShardClient::new(
+                directory.get_shard_link(),
+                manifest.shard_map.clone(),
+                options.use_background_threads,
+            )),
             certificates: Certificates::open(&directory)?,
             committees: Arc::new(Committees::open(&directory, &genesis)?),
             snapshots: Arc::new(Catalog::open(&directory)?),
@@ -197,6 +201,7 @@ impl Tables {
             snapshot: snapshot.unwrap_or_else(|| manifest.snapshot.clone()),
             key_runs: self.keys.list_runs(),
             tag_runs: self.tags.list_runs(),
+            shard_map: self.keys.shards.get_map().as_ref().clone(),
         };
         // The archiver deletes the blocks below the snapshot, so it must see only a durable one.
         next_manifest.write_file(&self.directory).inspect_err(|error| self.record_failure(error))?;
@@ -210,6 +215,20 @@ impl Tables {
     /// value. The keys of a base state have value 0.
     pub fn count_key_values(&self, entry_count: u64) -> u64 {
         entry_count + u64::from(get_base_digest(&self.genesis).is_some())
+    }
+
+    /// Returns the result of [`Self::count_key_values`] for the snapshot in the manifest.
+    pub fn count_snapshot_values(&self) -> u64 {
+        self.count_key_values(self.manifest.lock().snapshot.get_checkpoint().entry_count)
+    }
+
+    /// Fails if the shards have keys after the first `entry_count` entries, which only their install may continue from.
+    pub fn check_shard_versions(&self, entry_count: u64) -> Result<()> {
+        if !self.keys.shards.get_map().is_ahead_of(self.count_key_values(entry_count)) {
+            return Ok(());
+        }
+        let cause = "the shards have keys of an install that the store no longer continues".into();
+        Err(StoreError::Corrupt { file: self.directory.get_path(InstallRecord::FILE_NAME), cause })
     }
 
     pub fn read_entry(&self, sequence: Sequence) -> Result<StoredEntry> {
@@ -278,9 +297,12 @@ impl Tables {
         self.log.file.sync_data().inspect_err(|error| self.record_failure(error))
     }
 
-    /// Makes `error` the result of every later write, whichever thread has met it.
+    /// Makes `error` the result of every later write, whichever thread has met it. A failed lookup in the shards has
+    /// written nothing, and is not recorded.
     pub fn record_failure(&self, error: &StoreError) {
-        self.first_failure.get_or_init(|| error.clone());
+        if !matches!(error, StoreError::ShardUnavailable { .. }) {
+            self.first_failure.get_or_init(|| error.clone());
+        }
     }
 
     pub fn check_failure(&self) -> Result<()> {
@@ -292,10 +314,12 @@ impl LedgerIndex for Tables {
     type Error = StoreError;
 
     fn find_keys(&self, keys: &[IndexKey]) -> Result<Vec<Option<KeyOrigin>>> {
-        /// A smaller lookup stays on the calling thread.
-        const KEYS_PER_TASK: usize = 1_024;
-        let chunks: Result<Vec<_>> = keys.par_chunks(KEYS_PER_TASK).map(|keys| self.find_origins(keys)).collect();
-        Ok(chunks?.concat())
+        let keys: Vec<_> = keys.iter().map(|key| key.0).collect();
+        let first_value = self.count_key_values(0);
+        let to_origin = |value: u64| {
+            value.checked_sub(first_value).map_or(KeyOrigin::BaseState, |sequence| KeyOrigin::Entry(Sequence(sequence)))
+        };
+        Ok(self.keys.find_values(&keys)?.into_iter().map(|value| value.map(to_origin)).collect())
     }
 }
 
@@ -331,15 +355,6 @@ impl Tables {
         }
         tags.sort_unstable();
         Ok(tags.into_iter().map(|(prefix, position)| IndexEntry { key: prefix.into(), value: position }))
-    }
-
-    fn find_origins(&self, keys: &[IndexKey]) -> Result<Vec<Option<KeyOrigin>>> {
-        let keys: Vec<_> = keys.iter().map(|key| key.0).collect();
-        let first_value = self.count_key_values(0);
-        let to_origin = |value: u64| {
-            value.checked_sub(first_value).map_or(KeyOrigin::BaseState, |sequence| KeyOrigin::Entry(Sequence(sequence)))
-        };
-        Ok(self.keys.find_values(&keys)?.into_iter().map(|value| value.map(to_origin)).collect())
     }
 }
 

@@ -12,7 +12,8 @@ use septet_crypto::BankId;
 use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, Genesis, Height, Role};
 use septet_link::{Environment, TokioContext, count_runtime_threads, run_process, run_without_signals};
 use septet_messages::validator::{LogReport, RestartConsent, RestartEpoch, SignedRestart, View};
-use septet_store::{ArchiveOptions, Disk as _, LocalDisk, Store, StoreError, StoreOptions};
+use septet_shard::{NetworkShardLink, ShardSettings};
+use septet_store::{ArchiveOptions, Disk, LocalDisk, Store, StoreError, StoreOptions, attach_shard_link};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
@@ -138,6 +139,11 @@ fn open_disk(directory: &BankDirectory) -> Result<LocalDisk> {
     Ok(disk)
 }
 
+/// Lets a store on `disk` reach the bank's shard machines, for as long as `context` runs.
+fn connect_shards(context: &TokioContext, directory: &BankDirectory, disk: Arc<LocalDisk>) -> Arc<dyn Disk> {
+    attach_shard_link(disk, Arc::new(NetworkShardLink::new(context.child("shards"), ShardSettings::new(directory))))
+}
+
 /// Returns whether `error` reports that another process holds the lock of the validator's storage.
 pub fn is_lock_error(error: &anyhow::Error) -> bool {
     matches!(error.downcast_ref(), Some(StoreError::Locked { .. }))
@@ -201,7 +207,12 @@ fn change_sealed_store(directory: &BankDirectory, change: impl FnOnce(Store) -> 
     ensure!(is_sealed, NOT_SEALED_MESSAGE);
     let disk = Arc::new(open_disk(directory)?);
     ensure!(!disk.list_files()?.is_empty(), "{} has no ledger store", get_store_directory(directory).display());
-    Ok(change(Store::open_on(disk, Genesis::clone(directory.committees.get_genesis()), StoreOptions::default())?)?)
+    run_without_signals(&get_data_directory(directory), 1, async |context| {
+        let (disk, genesis) =
+            (connect_shards(&context, directory, disk), Genesis::clone(directory.committees.get_genesis()));
+        // This blocks the main thread only, and the link's tasks run on the runtime's own.
+        Ok(change(Store::open_on(disk, genesis, StoreOptions::default())?)?)
+    })
 }
 
 /// Saves the verified `certified` in the ledger store, so that an all-bank restart keeps the blocks up to it.
@@ -265,6 +276,7 @@ pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Resul
     let thread_count = count_runtime_threads(directory.config.get_thread_count(Role::Validator, 0));
     run_process(&get_data_directory(directory), thread_count, |context| async {
         check_log_identity(context.child("identity"), &get_data_directory(directory)).await?;
+        let disk = connect_shards(&context, directory, disk);
         let Err(error) = super::start_with_handovers(context, config, disk, options, handovers).await;
         Err(error)
     })

@@ -8,8 +8,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use septet_console::{Credentials, model::OfficerRole};
 use septet_crypto::{Amount, BankId};
 use septet_devnet::{
-    Cluster, Devnet, DevnetOptions, Program, ServiceCluster, ServiceStatus, TestParameters, create_loopback_layouts,
-    get_service_base_port, wait_for_services,
+    Cluster, Devnet, DevnetOptions, Program, ServiceCluster, ServiceStatus, ShardCluster, TestParameters,
+    create_loopback_layouts, get_service_base_port, get_shard_base_port, wait_for_services,
 };
 use septet_ledger::Role;
 use septet_process::{probe_banks, wait_for_stop_signal, wait_until_ready};
@@ -64,6 +64,9 @@ struct UpOptions {
     /// Workers per bank [default: 1]
     #[arg(long)]
     worker_count: Option<usize>,
+    /// Shard machines per bank, none or at least 2, each on two further ports [default: 0]
+    #[arg(long)]
+    shard_machine_count: Option<u8>,
 }
 
 impl DevnetCommand {
@@ -102,6 +105,12 @@ impl UpOptions {
             "{} was created with --base-port {port} and --worker-count {count}; select another --directory",
             path.display()
         );
+        let machine_count = devnet.list_shard_machines()?.len() / devnet.banks.len();
+        ensure!(
+            self.shard_machine_count.is_none_or(|count| usize::from(count) == machine_count),
+            "{} was created with --shard-machine-count {machine_count}; select another --directory",
+            path.display()
+        );
         Ok(devnet)
     }
 
@@ -121,7 +130,10 @@ impl UpOptions {
         let staging_directory = tempfile::tempdir_in(path.with_file_name(""))?;
         let service_base_port = Some(get_service_base_port(base_port, worker_count));
         let options = DevnetOptions { service_base_port, ..DevnetOptions::new(layouts, &parameters) };
-        Devnet::create(staging_directory.path(), options)?;
+        Devnet::create(staging_directory.path(), options)?.create_shard_machines(
+            get_shard_base_port(base_port, worker_count),
+            self.shard_machine_count.unwrap_or(0),
+        )?;
         Ok(fs::rename(staging_directory.keep(), path)?)
     }
 }
@@ -151,6 +163,7 @@ async fn supervise_devnet(path: &Path) -> Result<()> {
     pid_file.set_len(0)?;
     write!(pid_file, "{}", std::process::id())?;
     let (devnet, executable) = (Devnet::open(path)?, std::env::current_exe()?);
+    let mut shards = ShardCluster::start(&devnet.list_shard_machines()?, &executable)?;
     let mut cluster = Cluster::new(&devnet.banks, Program::from_septet(&executable));
     cluster.start_all()?;
     let mut services = ServiceCluster::start(&devnet.list_services()?, &executable)?;
@@ -159,6 +172,7 @@ async fn supervise_devnet(path: &Path) -> Result<()> {
         result = cluster.wait_until_ready(STARTUP_TIMEOUT) => {
             result?;
             services.check_alive()?;
+            shards.check_alive()?;
             stop_signal.await;
         }
     }
@@ -200,6 +214,7 @@ async fn start_devnet(devnet: Devnet, output: Output) -> Result<()> {
     };
     tokio::task::spawn_blocking(upgrade_ledger).await??;
     wait_for_services(&devnet.list_services()?, STARTUP_TIMEOUT, &mut check_supervisor).await?;
+    devnet.wait_for_shards(STARTUP_TIMEOUT, &mut check_supervisor).await?;
     wait_until_ready(&devnet.banks, STARTUP_TIMEOUT, |_| true, check_supervisor).await?;
     drop(progress);
     print_instructions(&devnet, output)

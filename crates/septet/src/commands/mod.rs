@@ -23,6 +23,7 @@ mod relay;
 mod replacement;
 mod resolution;
 mod service_account;
+mod shard;
 mod wallet;
 
 use crate::{Cli, output::Output};
@@ -51,6 +52,9 @@ pub enum Command {
     /// Set up and run one bank
     #[command(subcommand)]
     Bank(bank::BankCommand),
+    /// Spread a bank's index of nullifiers over several machines
+    #[command(subcommand)]
+    Shard(shard::ShardCommand),
     /// Back up and restore a bank's customers, officers and audit log
     #[command(subcommand)]
     Console(console::ConsoleCommand),
@@ -103,6 +107,7 @@ impl Command {
             Self::Officer(command) => run_console_command(command.run(output)),
             Self::Devnet(command) => block_on(command.run(output)),
             Self::Bank(command) => command.run(output),
+            Self::Shard(command) => command.run(output),
             Self::Console(command) => command.run(output),
             Self::Relay(command) => command.run(output),
             Self::Mailbox(command) => command.run(output),

@@ -77,6 +77,8 @@ pub const DECODERS: &[Decoder] = &[
     describe_type::<<ValidatorProtocol as Protocol>::Response>("validator_response"),
     describe_type::<<CustodianProtocol as Protocol>::Request>("custodian_request"),
     describe_type::<<CustodianProtocol as Protocol>::Response>("custodian_response"),
+    describe_type::<septet_store::ShardRequest>("shard_request"),
+    describe_type::<septet_store::ShardResponse>("shard_response"),
 ];
 
 pub const fn describe_type<T: BorshSerialize + BorshDeserialize>(name: &'static str) -> Decoder {

@@ -8,7 +8,8 @@ use septet_escrow::{ChunkHeader, SealedChunk, VerifiedShares, combine_shares};
 use septet_fixtures::{derive_link_key, derive_result_key};
 use septet_ledger::{
     AccountKind, Disclosure, DisclosureTarget, LedgerEntry, Operation, OrderAction, OrderKind, ProvenBody, Recipients,
-    Role, Sequence, view::ListEntries,
+    Role, Sequence,
+    view::{FindPayment, ListEntries, NullifierStatus},
 };
 use septet_link::Client;
 use septet_messages::custodian::{
@@ -25,6 +26,7 @@ use crate::{
 };
 
 const RECIPIENT: BankId = BankId::ALL[0];
+const LOOKUP_CONCURRENCY: usize = 32;
 const REVEALED_PAYMENT_COUNT: usize = 3;
 
 /// Checks that every bank's ledger has every acknowledged operation, and obeys the rules on nullifiers and freezes.
@@ -48,7 +50,26 @@ pub async fn check_ledgers(clients: &Clients) -> Result<()> {
             "the acknowledged operation {sequence} is lost"
         );
     }
+    check_spent_nullifiers(clients).await?;
     check_rules(&ledger)
+}
+
+/// Checks that the key index of every bank, wherever it is, has the nullifiers of the acknowledged operations.
+async fn check_spent_nullifiers(clients: &Clients) -> Result<()> {
+    let cluster = &clients.cluster;
+    for bank in BankId::ALL {
+        let find_payment = async |nullifier| {
+            let run_query =
+                async || cluster.get_validator(bank).run_query(FindPayment(nullifier), QUERY_TIMEOUT).await.ok();
+            let status = cluster.wait_for(&format!("a lookup at bank {bank}"), run_query).await?;
+            ensure!(matches!(status, NullifierStatus::Spent(_)), "bank {bank} reports a spent nullifier as {status:?}");
+            Ok(())
+        };
+        for nullifiers in clients.list_spent_nullifiers().chunks(LOOKUP_CONCURRENCY) {
+            futures::future::try_join_all(nullifiers.iter().copied().map(&find_payment)).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Checks that no nullifier, id or tag repeats, that no account opens twice, and that no root outlives a freeze.

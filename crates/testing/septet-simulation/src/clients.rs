@@ -247,6 +247,26 @@ impl Clients {
         self.start_task(async move { clients.settle_conflict(conflict).await });
     }
 
+    /// Starts a payment with a nullifier of a random acknowledged one. The final check fails if the ledger has both.
+    pub(crate) fn start_late_double_spend(self: &Arc<Self>) {
+        let spent_nullifier = self.list_spent_nullifiers().into_iter().choose(&mut self.cluster.context.child("rng"));
+        let clients = self.clone();
+        self.start_task(async move {
+            let mut draft = clients.draft_payment().await;
+            draft.nullifiers[0] = spent_nullifier.unwrap_or(draft.nullifiers[0]);
+            clients.settle_draft(draft, OperationKind::Payment).await;
+        });
+    }
+
+    /// Lists one nullifier of each acknowledged operation on an account state.
+    pub(crate) fn list_spent_nullifiers(&self) -> Vec<Nullifier> {
+        let get_nullifier = |acknowledgement: &Acknowledgement| match &acknowledgement.operation {
+            Operation::Account(body) => Some(body.transition.state_nullifier),
+            _ => None,
+        };
+        self.acknowledgements.lock().iter().filter_map(get_nullifier).collect()
+    }
+
     /// Makes one payment, and returns the simulated time until its certificate arrived.
     pub async fn settle_payment(&self) -> Result<Duration> {
         let context = &self.cluster.context;

@@ -19,7 +19,7 @@ use septet_messages::{
     committees::wait_for_change,
     validator::{PeerMessage, ValidatorClient, ValidatorStatus},
 };
-use septet_store::{Disk as _, MemoryDisk, Store, StoreOptions};
+use septet_store::{Disk as _, MemoryDisk, MemoryShards, Store, StoreOptions, attach_shard_link};
 use septet_validator::{ArchiveSettings, Handover, Hooks};
 use septet_worker::Worker;
 use tokio::sync::{mpsc, oneshot};
@@ -40,6 +40,8 @@ pub const LIVENESS_TIMEOUT: Duration = Duration::from_secs(60);
 struct Disks {
     runtime: MemoryDisk,
     ledger: MemoryDisk,
+    /// A validator's shard machines, and its operator's list of them.
+    shards: Arc<MemoryShards>,
 }
 
 impl Disks {
@@ -49,7 +51,19 @@ impl Disks {
             CrashKind::PowerLoss => disk.copy_after_power_loss(),
             CrashKind::TornWrites => disk.copy_after_torn_writes(seed),
         };
-        Self { runtime: copy_disk(&self.runtime), ledger: copy_disk(&self.ledger) }
+        Self {
+            runtime: copy_disk(&self.runtime),
+            ledger: copy_disk(&self.ledger),
+            shards: Arc::new(self.shards.copy_machines(copy_disk)),
+        }
+    }
+
+    fn get_linked_ledger(&self) -> Arc<dyn septet_store::Disk> {
+        attach_shard_link(Arc::new(self.ledger.clone()), self.shards.clone())
+    }
+
+    fn open_store(&self) -> Result<Store> {
+        Ok(Store::open_on(self.get_linked_ledger(), Genesis::clone(&GENESIS), StoreOptions::deterministic())?)
     }
 }
 
@@ -176,7 +190,7 @@ impl Cluster {
     fn spawn_process(self: &Arc<Self>, id: ProcessId, disks: Disks) -> RunningProcess {
         let bank = id.get_bank();
         self.validator_start_counts.lock()[bank.to_index()] += u64::from(id == ProcessId::Validator(bank));
-        let context = self.create_context(bank, disks.runtime);
+        let context = self.create_context(bank, disks.runtime.clone());
         let committees = self.committees.lock()[bank.to_index()].clone();
         let hooks = Arc::new(MonitoringHooks {
             committee_epoch: committees.get_newest().get_epoch().into(),
@@ -191,7 +205,7 @@ impl Cluster {
         let (slot, archive) = (worker_slot.clone(), self.archives.lock().get(&bank).cloned());
         let task = context.spawn(move |context| async move {
             let (follower, (sender, handovers)) = (context.child("follower"), mpsc::channel(1));
-            let inputs = ValidatorInputs { ledger_disk: disks.ledger, archive, hooks: hooks.clone(), handovers };
+            let inputs = ValidatorInputs { ledger_disk: disks.get_linked_ledger(), archive, hooks: hooks.clone(), handovers };
             let result = tokio::select! {
                 biased;
                 result = id.run(context, committees.clone(), inputs, slot) => result,
@@ -345,11 +359,17 @@ impl Cluster {
     }
 
     /// Ends the processes of `banks` and gives them their disks from `images`.
+    ///
+    /// A bank with an even number keeps the disks of its shard machines if its validator gets an empty one.
     pub fn replace_disks(&self, banks: &[BankId], images: &DiskImages) {
         self.crash_banks(banks, CrashKind::PowerLoss);
         for id in ProcessId::list_processes(banks) {
             let disks = images.0.get(&id).map(|disks| disks.copy_after_crash(CrashKind::Kill, 0));
-            self.processes.lock().entry(id).or_default().disks = disks.unwrap_or_default();
+            let mut processes = self.processes.lock();
+            let process = processes.entry(id).or_default();
+            let shards =
+                if id.get_bank().get().is_multiple_of(2) { process.disks.shards.clone() } else { Arc::default() };
+            process.disks = disks.unwrap_or(Disks { shards, ..Disks::default() });
         }
     }
 
@@ -451,12 +471,21 @@ impl Cluster {
 
     /// Returns the height that the ledger store of the stopped `bank` recovers.
     pub fn read_stored_height(&self, bank: BankId) -> Result<Height> {
-        let disk = self.processes.lock()[&ProcessId::Validator(bank)].disks.ledger.copy_after_process_crash();
-        Ok(Self::open_store(disk)?.get_checkpoint().height)
+        Ok(self.open_store_copy(bank)?.get_checkpoint().height)
     }
 
-    pub(crate) fn open_store(disk: MemoryDisk) -> Result<Store> {
-        Ok(Store::open_on(Arc::new(disk), Genesis::clone(&GENESIS), StoreOptions::deterministic())?)
+    /// Opens the ledger store of the stopped `bank`.
+    pub(crate) fn open_store(&self, bank: BankId) -> Result<Store> {
+        self.processes.lock()[&ProcessId::Validator(bank)].disks.open_store()
+    }
+
+    pub(crate) fn open_store_copy(&self, bank: BankId) -> Result<Store> {
+        self.processes.lock()[&ProcessId::Validator(bank)].disks.copy_after_crash(CrashKind::Kill, 0).open_store()
+    }
+
+    /// Returns the shard machines of `bank`, until its validator next crashes, which they do with it.
+    pub fn get_shards(&self, bank: BankId) -> Arc<MemoryShards> {
+        self.processes.lock()[&ProcessId::Validator(bank)].disks.shards.clone()
     }
 
     /// Returns the highest checkpoint that any validator has served to its own bank.

@@ -16,6 +16,7 @@ mod monitor;
 mod operations;
 mod process;
 mod scenario;
+mod shards;
 mod simulation;
 
 pub use batches::{create_batch, send_batch};

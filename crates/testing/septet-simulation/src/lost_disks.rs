@@ -54,7 +54,7 @@ impl Cluster {
         let (_, arguments) =
             error.rsplit_once("--above-height ").with_context(|| format!("bank {bank} exited: {error}"))?;
         let height = Height(arguments.split('`').next().unwrap_or_default().parse()?);
-        Self::open_store(self.get_ledger_disk(bank))?.discard_blocks_above(height)?;
+        self.open_store(bank)?.discard_blocks_above(height)?;
         validator::permit_block_loss(self.create_operator_context(bank), height).await
     }
 }

@@ -11,7 +11,7 @@ use septet_custodian::{self as custodian, CustodianSettings};
 use septet_fixtures::{derive_decryption_key, derive_link_key};
 use septet_ledger::{CommitteeChain, Role};
 use septet_link::PeerAddress;
-use septet_store::{MemoryDisk, StoreOptions};
+use septet_store::{Disk, StoreOptions};
 use septet_validator::{self as validator, ArchiveSettings, Hooks, ValidatorConfig};
 use septet_worker::{Worker, WorkerConfig};
 
@@ -35,7 +35,7 @@ pub type WorkerSlot = Arc<OnceLock<Arc<Worker<SimulatedContext>>>>;
 
 /// What only a validator's process uses.
 pub(crate) struct ValidatorInputs {
-    pub ledger_disk: MemoryDisk,
+    pub ledger_disk: Arc<dyn Disk>,
     pub archive: Option<ArchiveSettings>,
     pub hooks: Arc<dyn Hooks>,
     pub handovers: tokio::sync::mpsc::Receiver<validator::Handover>,
@@ -99,7 +99,7 @@ impl ProcessId {
                 match validator::start_with_handovers(
                     context,
                     config,
-                    Arc::new(ledger_disk),
+                    ledger_disk,
                     StoreOptions::deterministic(),
                     handovers,
                 )

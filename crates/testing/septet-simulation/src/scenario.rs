@@ -10,7 +10,9 @@ use rand::{
 };
 use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS, QUORUM};
 
-use crate::{Clients, Cluster, CrashKind, DiskImages, InitialState, ProcessId, RunSummary, run_simulation};
+use crate::{
+    Clients, Cluster, CrashKind, DiskImages, InitialState, ProcessId, RunSummary, run_simulation, shards::ShardFaults,
+};
 
 const STEP_COUNT: usize = 16;
 /// One seed in this many applies its faults to a resharing of the escrow key and the monthly key.
@@ -19,6 +21,8 @@ const RESHARING_SEED_INTERVAL: u64 = 8;
 const GENESIS_SEED_INTERVAL: u64 = 16;
 /// One seed in this many continues with the loss of three or more disks, and with an all-bank restart.
 const RESTART_SEED_INTERVAL: u64 = 2;
+/// One seed in this many has no shard machines. In the others, each bank has its own number of them.
+const UNSHARDED_SEED_INTERVAL: u64 = 3;
 /// Longer than validators keep blocks, so that a bank that was absent needs state transfer.
 const IDLE_DURATION: Duration = Duration::from_secs(100);
 
@@ -31,8 +35,15 @@ pub fn run_random_scenario(seed: u64) -> Result<RunSummary> {
             clients.start_resharing();
         }
         let rng = cluster.context.child("rng");
-        let mut scenario =
-            Scenario { cluster, clients, rng, recovering_banks: BTreeSet::new(), backup: DiskImages::default() };
+        let shard_faults = (!seed.is_multiple_of(UNSHARDED_SEED_INTERVAL)).then(|| ShardFaults::new(seed));
+        let mut scenario = Scenario {
+            cluster,
+            clients,
+            rng,
+            recovering_banks: BTreeSet::new(),
+            backup: DiskImages::default(),
+            shard_faults,
+        };
         for _ in 0..STEP_COUNT {
             scenario.run_step().await?;
         }
@@ -81,6 +92,7 @@ struct Scenario<'a> {
     /// Banks that have lost a disk and have not caught up. They count against the two tolerated faults.
     recovering_banks: BTreeSet<BankId>,
     backup: DiskImages,
+    shard_faults: Option<ShardFaults>,
 }
 
 impl Scenario<'_> {
@@ -119,7 +131,9 @@ impl Scenario<'_> {
         tracing::info!(time = ?self.cluster.context.current(), ?step, "applying a step");
         self.apply_step(&step).await.with_context(|| format!("step {step:?} failed"))?;
         let duration = draw_duration(&mut self.rng, 20.0, 5_000.0);
+        self.shard_faults.iter_mut().for_each(|faults| faults.start_faults(self.cluster));
         septet_link::run_with_timeout(&self.cluster.context, duration, self.generate_load()).await;
+        self.shard_faults.iter_mut().for_each(|faults| faults.end_faults(self.cluster));
         if let Step::FailWrites(process, _) = step {
             self.cluster.crash_process(process, CrashKind::TornWrites);
         }
@@ -177,8 +191,7 @@ impl Scenario<'_> {
         for other_bank in
             BankId::ALL.into_iter().filter(|&other| other != bank && !self.recovering_banks.contains(&other))
         {
-            let disk = self.cluster.get_ledger_disk(other_bank).copy_after_process_crash();
-            if !Cluster::open_store(disk)?.get_reader().has_gap() {
+            if !self.cluster.open_store_copy(other_bank)?.get_reader().has_gap() {
                 return Ok(true);
             }
         }
@@ -254,6 +267,7 @@ impl Scenario<'_> {
                 0 => self.clients.start_freeze(),
                 1..3 => self.clients.start_payments(2),
                 index @ 3..8 => self.clients.start_conflict(crate::Conflict::ALL[index - 3]),
+                8..10 => self.clients.start_late_double_spend(),
                 _ => self.clients.start_payments(1),
             }
             self.cluster.context.sleep(draw_duration(&mut rng, 2.0, 4_000.0)).await;

@@ -26,6 +26,10 @@ impl Directory {
         self.chunk_lock.lock()
     }
 
+    pub fn get_shard_link(&self) -> Option<Arc<dyn crate::ShardLink>> {
+        self.disk.get_shard_link()
+    }
+
     pub fn get_path(&self, name: &str) -> String {
         self.disk.get_path().join(name).display().to_string()
     }

@@ -8,7 +8,8 @@ pub(crate) use directory::{Directory, File};
 pub use local::LocalDisk;
 pub use memory::MemoryDisk;
 
-use std::{io, ops::Range, path::Path};
+use crate::ShardLink;
+use std::{io, ops::Range, path::Path, sync::Arc};
 
 /// Runs and arrays are synced in parts of this size, so that a sync of the block log never waits behind a large write.
 pub(crate) const BACKGROUND_SYNC_SIZE: usize = 512 << 10;
@@ -29,6 +30,10 @@ pub trait Disk: Send + Sync {
     fn remove_file(&self, name: &str) -> io::Result<()>;
     /// Makes the current set of names durable.
     fn sync_directory(&self) -> io::Result<()>;
+    /// Returns the link to the machines on which a store in this directory can keep its older keys.
+    fn get_shard_link(&self) -> Option<Arc<dyn ShardLink>> {
+        None
+    }
 }
 
 /// An open file. Its content and size are durable only after [`DiskFile::sync_data`].

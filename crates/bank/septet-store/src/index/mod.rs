@@ -7,6 +7,7 @@
 mod benchmark;
 mod compaction;
 mod filter;
+mod import;
 mod overlay;
 mod page;
 mod partition;
@@ -15,10 +16,12 @@ mod run;
 mod run_cache;
 mod run_set;
 mod run_writer;
+mod sharding;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use compaction::{ALL_LEVELS, LARGE_LEVELS, SMALL_LEVELS};
+pub(crate) use import::RunImport;
 pub(crate) use partition::Partition;
 pub(crate) use repair::{DamagedRun, IndexScan};
 pub(crate) use run::RunDescriptor;
@@ -27,6 +30,7 @@ pub(crate) use run_writer::RunWriter;
 use crate::{
     disk::Directory,
     error::{Result, StoreError},
+    shards::ShardClient,
 };
 use overlay::Overlay;
 use parking_lot::RwLock;
@@ -61,11 +65,18 @@ pub(crate) enum KeyKind {
 
 pub(crate) struct Index {
     directory: Directory,
-    name: &'static str,
+    name: String,
     key_kind: KeyKind,
+    /// Compaction treats the runs up to this level as having filters.
     max_filtered_level: u8,
+    /// The runs up to this level have their filters in memory.
+    max_loaded_level: u8,
     next_run_number: AtomicU64,
     contents: RwLock<Contents>,
+    /// Holds the entries that were evicted from the runs, if any.
+    pub shards: ShardClient,
+    /// Shared from the plan to the commit of a merge, so that no eviction removes its inputs.
+    pub merge_lock: RwLock<()>,
 }
 
 struct Contents {
@@ -94,7 +105,7 @@ impl Index {
     /// Opens the runs in `descriptors`, and removes other files named `name.N`, which a crash has left.
     pub fn open(
         directory: &Directory,
-        name: &'static str,
+        name: &str,
         key_kind: KeyKind,
         descriptors: Vec<RunDescriptor>,
         max_filtered_level: u8,
@@ -110,9 +121,12 @@ impl Index {
         }
         let index = Self {
             directory: directory.clone(),
-            name,
+            name: name.to_owned(),
+            shards: ShardClient::default(),
+            merge_lock: RwLock::default(),
             key_kind,
             max_filtered_level,
+            max_loaded_level: max_filtered_level,
             next_run_number: next_run_number.into(),
             contents: RwLock::new(Contents {
                 overlay: Overlay::new(key_kind),
@@ -125,12 +139,21 @@ impl Index {
         Ok(index)
     }
 
+    pub fn with_shards(self, shards: ShardClient) -> Self {
+        Self { shards, ..self }
+    }
+
+    /// Makes compaction keep one more level, whose filters stay on the disk.
+    pub fn with_unloaded_level(self) -> Self {
+        Self { max_filtered_level: self.max_filtered_level + 1, ..self }
+    }
+
     pub fn insert_entries(&self, entries: Vec<IndexEntry>) {
         self.contents.write().overlay.insert_entries(entries);
     }
 
-    /// Returns the value of each of `keys` in an index of unique keys.
-    pub fn find_values(&self, keys: &[Key]) -> Result<Vec<Option<u64>>> {
+    /// Returns the value of each of `keys` in the overlays and runs of an index of unique keys.
+    fn find_local_values(&self, keys: &[Key]) -> Result<Vec<Option<u64>>> {
         let contents = self.contents.read();
         let mut values: Vec<_> =
             keys.iter().map(|&key| Some(contents.scan_overlays(key..=key).next()?.value)).collect();
@@ -151,7 +174,7 @@ impl Index {
         let overlaps = |range: &Range<u64>| overlaps(range, &value_range);
         let contents = self.contents.read();
         if overlaps(&contents.missing_values) {
-            let (file, offset) = (self.directory.get_path(self.name), value_range.start);
+            let (file, offset) = (self.directory.get_path(&self.name), value_range.start);
             return Err(StoreError::HistoryUnavailable { file, offset });
         }
         let mut values: Vec<_> = contents.scan_overlays(keys.clone()).filter(is_in_range).collect();
@@ -173,8 +196,8 @@ impl Index {
         Ok(values)
     }
 
-    /// Passes the entries within `keys` to `consume` in ascending order: all with a value in `values`, and some others.
-    pub fn read_sorted<T>(
+    /// Like [`Self::read_sorted`], without the shards.
+    fn read_local_sorted<T>(
         &self,
         keys: RangeInclusive<Key>,
         values: Range<u64>,
@@ -258,12 +281,12 @@ impl Index {
     }
 
     fn create_run(&self, partition: Partition, expected_entry_count: u64) -> Result<RunWriter> {
-        let file_name = format_run_name(self.name, self.next_run_number.fetch_add(1, Ordering::Relaxed));
+        let file_name = format_run_name(&self.name, self.next_run_number.fetch_add(1, Ordering::Relaxed));
         RunWriter::create(&self.directory, file_name, self.key_kind, partition, expected_entry_count)
     }
 
     fn open_runs(&self, descriptors: Vec<RunDescriptor>) -> Result<Vec<Run>> {
-        let open_run = |descriptor| Run::open(&self.directory, descriptor, self.key_kind, self.max_filtered_level);
+        let open_run = |descriptor| Run::open(&self.directory, descriptor, self.key_kind, self.max_loaded_level);
         descriptors.into_par_iter().map(open_run).collect()
     }
 }

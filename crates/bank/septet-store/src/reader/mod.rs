@@ -122,7 +122,8 @@ impl Reader {
             ReadError::Store(
                 StoreError::HistoryUnavailable { .. }
                 | StoreError::DamagedHistory { .. }
-                | StoreError::DamagedIndex { .. },
+                | StoreError::DamagedIndex { .. }
+                | StoreError::ShardUnavailable { .. },
             ) => QueryError::HistoryUnavailable,
             ReadError::Store(error) => {
                 self.get_tables().record_failure(&error);

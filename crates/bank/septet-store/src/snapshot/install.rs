@@ -40,7 +40,7 @@ impl Install {
         let notes: BaseFiles = description.decode_state(&directory)?;
         notes.create_files(&directory)?;
         let chunk_tasks = (0..).zip(notes.chunks).map(|(index, chunk)| TaskKind::BaseChunk { index, chunk }).collect();
-        Ok(Self::plan_tasks(directory, Height::ZERO, KeyDigests::default(), description, chunk_tasks)?)
+        Ok(Self::plan_tasks(directory, Height::ZERO, KeyDigests::default(), description, chunk_tasks, None)?)
     }
 
     /// `own_keys` are the digests of the index at `start_height`.
@@ -50,6 +50,7 @@ impl Install {
         own_keys: KeyDigests,
         Description { height, keys, .. }: Description,
         mut kinds: Vec<TaskKind>,
+        tables: Option<Arc<Tables>>,
     ) -> Result<Self> {
         let is_prefix = own_keys.buckets.iter().all(|(&bucket, &own)| {
             let expected = keys.get_digest(bucket);
@@ -61,6 +62,7 @@ impl Install {
         }
         kinds.extend(KeyDownload::plan_all(&own_keys, &keys).map(|download| TaskKind::Keys(Box::new(download))));
 
+        let partitions = (0..).zip(&kinds).filter_map(|(index, kind)| Some((index, kind.get_partition()?))).collect();
         let task_count = kinds.len() as u32;
         let is_same = |record: &InstallRecord| (record.start_height, record.height) == (start_height, height);
         let record = InstallRecord::read_file(&directory)?.filter(is_same);
@@ -68,7 +70,16 @@ impl Install {
             record.unwrap_or(InstallRecord { start_height, height, task_count, completed_tasks: BTreeMap::new() });
         record.write_file(&directory)?;
         let kinds: Vec<_> = (0..).zip(kinds).filter(|(index, _)| !record.completed_tasks.contains_key(index)).collect();
-        let context = Arc::new(TaskContext { directory, height, own_keys, keys, record: Mutex::new(record) });
+        let context = Arc::new(TaskContext {
+            directory,
+            height,
+            own_keys,
+            keys,
+            record: Mutex::new(record),
+            tables,
+            partitions,
+            uploaded_shard_count: Mutex::default(),
+        });
         let tasks = kinds.into_iter().map(|(index, kind)| InstallTask::new(context.clone(), index, kind)).collect();
         Ok(Self { height, tasks })
     }
@@ -105,6 +116,7 @@ impl Store {
         if !self.should_install(&certified.id.checkpoint) {
             return Err(StoreError::InvalidInput(format!("the store cannot install the snapshot at {height}")).into());
         }
+        self.tables.check_shard_versions(self.get_checkpoint().entry_count)?;
         let is_committed = Description::hash_frame(frame) == certified.id.digest;
         let description = save_description(&self.tables.directory, height, is_committed, frame)?;
         self.get_reader().record_certified_snapshot(certified)?;
@@ -129,7 +141,14 @@ impl Store {
                 break own_keys;
             }
         };
-        Install::plan_tasks(tables.directory.clone(), checkpoint.height, own_keys, description, Vec::new())
+        Install::plan_tasks(
+            tables.directory.clone(),
+            checkpoint.height,
+            own_keys,
+            description,
+            Vec::new(),
+            Some(tables.clone()),
+        )
     }
 
     /// Returns the store at the height of the install whose tasks are complete. Existing readers follow it.

@@ -48,7 +48,7 @@ impl InstallRecord {
         self.completed_tasks.len() == self.task_count as usize
     }
 
-    fn list_runs(&self) -> impl Iterator<Item = &RunDescriptor> {
+    pub fn list_runs(&self) -> impl Iterator<Item = &RunDescriptor> {
         self.completed_tasks.values().flatten()
     }
 }
@@ -76,7 +76,7 @@ pub(crate) fn open_manifest(directory: &Directory, genesis: &Genesis) -> Result<
             manifest.snapshot_chunks = None;
             let start = Gap::read_file(directory)?.map_or(start, |gap| gap.start);
             Gap::new(start, &manifest.snapshot).write_file(directory)?;
-            manifest.key_runs.extend(install.list_runs().cloned());
+            manifest.key_runs.extend(install.list_runs().filter(|run| !manifest.shard_map.covers_run(run)).cloned());
             manifest.write_file(directory)?;
         }
         if !is_current(&manifest) {

@@ -11,6 +11,8 @@ use crate::{
     disk::Directory,
     error::Result,
     index::{IndexEntry, Key, KeyKind, Partition, RunDescriptor, RunWriter},
+    shards::{InstallProgress, upload_installed_runs},
+    tables::Tables,
 };
 use parking_lot::Mutex;
 use septet_ledger::{
@@ -30,6 +32,27 @@ pub(super) struct TaskContext {
     /// The digests of the snapshot's index.
     pub keys: KeyDigests,
     pub record: Mutex<InstallRecord>,
+    /// Those of the store, unless this is the install of a base state.
+    pub tables: Option<Arc<Tables>>,
+    /// The index and the keys of each task that downloads a run.
+    pub partitions: Vec<(u32, Partition)>,
+    /// Completed tasks wait for it during an upload to the shards, which bounds the downloaded runs.
+    pub uploaded_shard_count: Mutex<usize>,
+}
+
+impl TaskContext {
+    fn upload_runs(&self) -> Result<()> {
+        let Some(tables) = &self.tables else { return Ok(()) };
+        upload_installed_runs(tables, &mut self.uploaded_shard_count.lock(), || {
+            let record = self.record.lock();
+            let missing_tasks = self.partitions.iter().filter(|(index, _)| !record.completed_tasks.contains_key(index));
+            InstallProgress {
+                value_count: self.keys.value_count,
+                completed_runs: record.list_runs().cloned().collect(),
+                missing_partitions: missing_tasks.map(|&(_, partition)| partition).collect(),
+            }
+        })
+    }
 }
 
 /// Buckets that are verified together, each with the number of its missing keys. Only a single bucket exceeds a page.
@@ -38,6 +61,12 @@ type Part = Vec<(u16, usize)>;
 pub(super) enum TaskKind {
     BaseChunk { index: u32, chunk: Chunk },
     Keys(Box<KeyDownload>),
+}
+
+impl TaskKind {
+    pub fn get_partition(&self) -> Option<Partition> {
+        if let Self::Keys(download) = self { Some(download.partition) } else { None }
+    }
 }
 
 pub(super) struct KeyDownload {
@@ -146,7 +175,9 @@ impl InstallTask {
         self.kind = None;
         let mut record = self.context.record.lock();
         record.completed_tasks.insert(self.index, run);
-        Ok(record.write_file(&self.context.directory)?)
+        record.write_file(&self.context.directory)?;
+        drop(record);
+        Ok(self.context.upload_runs()?)
     }
 }
 

@@ -23,6 +23,7 @@ mod rule_version_3;
 mod rule_versions;
 mod serial;
 mod service_directory;
+mod shards;
 mod snapshots;
 mod test_bank;
 mod transfer;

@@ -27,7 +27,7 @@ pub fn certify_snapshot(bank: &TestBank) -> CertifiedSnapshot {
     sign_snapshot(hash_snapshot(&bank.store.get_reader()))
 }
 
-fn read_description(peer: &TestBank, certified: &CertifiedSnapshot) -> Vec<u8> {
+pub fn read_description(peer: &TestBank, certified: &CertifiedSnapshot) -> Vec<u8> {
     let read_part =
         |offset| peer.run_query(GetSnapshotPart::Description { height: certified.id.checkpoint.height, offset });
     (0..certified.id.description_size).step_by(RESULT_SIZE_TARGET).flat_map(read_part).collect()

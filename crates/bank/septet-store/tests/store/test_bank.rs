@@ -7,7 +7,7 @@ use septet_ledger::{
     execution::{LedgerState, Outcome},
     view::{GetEntries, TypedQuery},
 };
-use septet_store::{ExecutedBlock, MemoryDisk, Store, StoreError, StoreOptions};
+use septet_store::{Disk, ExecutedBlock, MemoryDisk, Store, StoreError, StoreOptions};
 use std::sync::{Arc, LazyLock};
 
 pub struct TestBank {
@@ -18,12 +18,17 @@ pub struct TestBank {
 
 impl TestBank {
     pub fn open(disk: MemoryDisk, genesis: &Genesis) -> Result<Self, StoreError> {
+        Self::open_through(Arc::new(disk.clone()), disk, genesis)
+    }
+
+    /// Opens the store on `access`, which must read and write `disk`.
+    pub fn open_through(access: Arc<dyn Disk>, disk: MemoryDisk, genesis: &Genesis) -> Result<Self, StoreError> {
         let options = StoreOptions {
             snapshot_interval_bytes: 10_000,
             certified_snapshot_interval: 16,
             ..StoreOptions::deterministic()
         };
-        let store = Store::open_on(Arc::new(disk.clone()), genesis.clone(), options)?;
+        let store = Store::open_on(access, genesis.clone(), options)?;
         Ok(Self { genesis: genesis.clone(), disk, store })
     }
 

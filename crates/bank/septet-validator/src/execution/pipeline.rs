@@ -190,7 +190,17 @@ impl<'a, E: Environment> Pipeline<'a, E> {
             return None;
         };
         let finalized = self.executor.chain.list_blocks(block.height..=block.height);
-        finalized.first().is_some_and(|finalized| finalized.digest == block.digest).then(|| error.clone())
+        let is_final = finalized.first().is_some_and(|finalized| finalized.digest == block.digest);
+        (is_final && !matches!(error, StoreError::ShardUnavailable { .. })).then(|| error.clone())
+    }
+
+    /// Prepares the next block again if no copy of a shard has answered its lookup.
+    fn retry_failed_lookup(&mut self) {
+        if let Some(pending) = self.pending.get_next_block()
+            && let BlockState::Failed(StoreError::ShardUnavailable { .. }) = pending.state
+        {
+            pending.state = BlockState::Fetching(self.executor.fetcher.start_fetch(&pending.block));
+        }
     }
 
     fn can_prepare(&mut self) -> bool {
@@ -318,6 +328,7 @@ impl<'a, E: Environment> Pipeline<'a, E> {
 
     fn run_tick(&mut self) {
         self.executor.certifier.resend_final_signature();
+        self.retry_failed_lookup();
         let highest = self.executor.services.progress.read().get_highest_certified().map(|highest| highest.checkpoint);
         let committed_height = self.pending.get_committed_height();
         if let Some(highest) = highest.filter(|highest| highest.height > committed_height) {

@@ -91,6 +91,14 @@ impl ArchiveSource {
     /// Fails only if the store has failed.
     fn tolerate_archive_error<T>(&self, result: Result<T>) -> Result<Option<T>> {
         match result {
+            Err(error)
+                if matches!(
+                    error.downcast_ref(),
+                    Some(ImportError::Store(septet_store::StoreError::ShardUnavailable { .. }))
+                ) =>
+            {
+                Ok(None)
+            }
             Err(error) if !matches!(error.downcast_ref(), Some(ImportError::Store(_))) => {
                 self.failure_count.fetch_add(1, Ordering::Relaxed);
                 tracing::warn!(%error, "cannot use a part of the archived snapshot, so the other banks supply it");

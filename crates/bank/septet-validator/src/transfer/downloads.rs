@@ -10,7 +10,7 @@ use septet_ledger::{
 };
 use septet_link::Environment;
 use septet_messages::validator::VotingMode;
-use septet_store::ImportError;
+use septet_store::{ImportError, StoreError};
 
 use super::chunks::fetch_chunk;
 use crate::{Services, timers::get_elapsed_time};
@@ -91,6 +91,11 @@ impl<'a, E: Environment> ChunkDownloads<'a, E> {
     ) -> anyhow::Result<()> {
         match result {
             Ok(has_blocks) => self.is_store_confirmed |= has_blocks,
+            Err(ImportError::Store(error @ StoreError::ShardUnavailable { .. })) => {
+                tracing::warn!(%error, "cannot import blocks yet");
+                self.cancel_all();
+                self.context.sleep(super::SHARD_RETRY_DELAY).await;
+            }
             Err(ImportError::Store(error)) => return Err(error.into()),
             Err(error @ ImportError::InvalidChunk(AnswerError::NotCommitted(_))) if height > Height::ZERO => {
                 self.ignore_bank(bank);

@@ -17,7 +17,7 @@ const REPAIR_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const PASS_INTERVAL: Duration = Duration::from_secs(3_600);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
-/// Opens the store. If the replay of its log meets a damaged page of the key index, that page is repaired first.
+/// Opens the store, for which it can wait for the shards. If the replay of its log meets a damaged page of the key index, that page is repaired first.
 pub async fn open_store<E: Environment>(
     context: &E,
     services: &Services<E>,
@@ -33,6 +33,10 @@ pub async fn open_store<E: Environment>(
                 let reader = run_blocking(context, move || Reader::open_for_repair(disk, genesis, options)).await?;
                 ensure!(reader.has_damaged_index(), error);
                 repair_indexes(context, services, &reader).await?;
+            }
+            Err(error @ StoreError::ShardUnavailable { .. }) => {
+                tracing::warn!(%error, "cannot open the store yet");
+                context.sleep(super::SHARD_RETRY_DELAY).await;
             }
             result => return Ok(result?),
         }

@@ -10,9 +10,10 @@ use septet_ledger::{
     view::{AnswerError, GetSnapshotPart, RESULT_SIZE_TARGET},
 };
 use septet_link::{Environment, run_blocking, run_with_timeout};
-use septet_store::{Disk, ImportError, Install, InstallTask, Store};
+use septet_store::{Disk, ImportError, Install, InstallTask, Store, StoreError};
 
 use super::{
+    SHARD_RETRY_DELAY,
     archived::{ArchiveSource, lacks_most_entries},
     block_times::check_last_block,
     index_repair::repair_indexes,
@@ -60,8 +61,15 @@ pub(crate) async fn resume_install<E: Environment>(
     mut store: Store,
 ) -> Result<Store> {
     repair_indexes(context, services, &store.get_reader()).await?;
-    let (install, store) =
-        run_blocking(context, move || store.resume_install().map(|install| (install, store))).await?;
+    let install = loop {
+        let result;
+        (result, store) = run_blocking(context, move || (store.resume_install(), store)).await;
+        match result {
+            Err(error @ StoreError::ShardUnavailable { .. }) => tracing::warn!(%error, "cannot resume the install yet"),
+            result => break result?,
+        }
+        context.sleep(SHARD_RETRY_DELAY).await;
+    };
     let archive = if install.is_some() { ArchiveSource::open(context, services).await } else { None };
     finish_install(context, &Sources::new(services), archive.as_ref(), store, install).await
 }
@@ -153,6 +161,7 @@ async fn start_install<E: Environment>(
             Ok(install) => return Ok((Some(install), store)),
             // The store may lack the restart to which the signatures are bound, and `bank` sent only the description.
             Err(ImportError::InvalidChunk(AnswerError::Certificate(_))) => break,
+            Err(ImportError::Store(StoreError::ShardUnavailable { .. })) => break,
             Err(ImportError::Store(error)) => return Err(error.into()),
             Err(error) => sources.exclude_bank(bank, &error)?,
         }

@@ -39,6 +39,8 @@ use super::{Services, background::run_in_background, certifier::Certifier, order
 
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The wait after no copy of a shard of the key index has answered.
+const SHARD_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// Transfer stops this many blocks below the highest certified checkpoint if the next block is at hand.
 const HANDOVER_LAG: u64 = 32;
 /// Transfer ends after this many consecutive chunks without blocks. A peer serves a block one sync after its certificate,
@@ -101,9 +103,11 @@ impl<E: Environment> StateTransfer<'_, E> {
             let Some((bank, chunk)) = downloads.take_chunk(store.get_transfer_query()).await? else { break };
             let has_blocks = !chunk.blocks.is_empty();
             let result;
+            let previous_height = store.get_checkpoint().height;
             (result, store) = run_in_background(self.context, move || (store.import_chunk(chunk), store)).await;
             let (height, is_imported) = (store.get_checkpoint().height, result.is_ok());
-            if is_imported {
+            // An unavailable shard can end an import after some of its blocks.
+            if is_imported || height != previous_height {
                 self.certifier.publish_store_state(&store);
                 empty_chunk_count = if has_blocks { 0 } else { empty_chunk_count + 1 };
             }

@@ -53,7 +53,7 @@ async fn wait_for_snapshot(context: &impl Environment, reader: &Reader) {
     }
 }
 
-/// Returns `None` if it meets damage, which is repaired before the next snapshot, or an unreachable archive.
+/// Returns `None` if it meets damage, which is repaired before the next snapshot, or an unreachable archive or shard.
 async fn hash_snapshot(context: &impl Environment, mut builder: SnapshotBuilder) -> Result<Option<SnapshotId>> {
     loop {
         let result;
@@ -63,7 +63,8 @@ async fn hash_snapshot(context: &impl Environment, mut builder: SnapshotBuilder)
             Err(
                 StoreError::DamagedIndex { .. }
                 | StoreError::DamagedHistory { .. }
-                | StoreError::HistoryUnavailable { .. },
+                | StoreError::HistoryUnavailable { .. }
+                | StoreError::ShardUnavailable { .. },
             ) => return Ok(None),
             result => return Ok(result?),
         }

@@ -13,6 +13,7 @@ pub struct FaultState {
     groups: Vec<Vec<BankId>>,
     killed_relays: BTreeSet<u8>,
     paused_relays: BTreeSet<u8>,
+    stopped_shard_machines: BTreeSet<u8>,
     /// Whether wallets reach the banks only through relays.
     pub needs_relay: bool,
     /// The banks with a Byzantine validator or worker.
@@ -23,6 +24,15 @@ pub struct FaultState {
 
 impl FaultState {
     pub fn apply_action(&mut self, action: &Action) {
+        match action {
+            Action::Kill(Processes { shard_machines, .. })
+            | Action::Pause(Processes { shard_machines, .. })
+            | Action::WipeShardMachines { shard_machines } => self.stopped_shard_machines.extend(shard_machines),
+            Action::Restart(Processes { shard_machines, .. }) | Action::Resume(Processes { shard_machines, .. }) => {
+                self.stopped_shard_machines.retain(|number| !shard_machines.contains(number));
+            }
+            _ => {}
+        }
         match action {
             Action::Kill(Processes { banks, relays, .. }) => {
                 self.killed.extend(banks);
@@ -47,6 +57,7 @@ impl FaultState {
             Action::Heal {} => self.groups.clear(),
             Action::SendBadShares { banks, fraction: 0.0 } => self.corrupting.retain(|bank| !banks.contains(bank)),
             Action::SendBadShares { banks, .. } => self.corrupting.extend(banks),
+            Action::WipeShardMachines { .. } => {}
             Action::Freeze { .. } | Action::Unfreeze { .. } | Action::Reveal { .. } => {}
             Action::ActivateRules { .. } | Action::ReplaceKeys { .. } | Action::ReplaceBank { .. } => {}
         }
@@ -66,7 +77,8 @@ impl FaultState {
         let connected_count = if has_relay { running.count() } else { count_largest_clique(running.collect()) };
         let stopped_relay_count = self.killed_relays.len() + self.paused_relays.len();
         let is_reachable = !self.needs_relay || stopped_relay_count < Processes::SERVICE_NUMBERS.len();
-        let has_honest_quorum = is_reachable && count_largest_clique(honest.collect()) >= QUORUM;
+        let has_all_shards = self.stopped_shard_machines.len() < 2;
+        let has_honest_quorum = is_reachable && has_all_shards && count_largest_clique(honest.collect()) >= QUORUM;
         (has_honest_quorum || connected_count < QUORUM).then_some(has_honest_quorum)
     }
 }

@@ -21,7 +21,7 @@ use itertools::iproduct;
 use parking_lot::Mutex;
 use septet_config::BankDirectory;
 use septet_crypto::BankId;
-use septet_devnet::{Devnet, PortReservation, Service, get_service_base_port};
+use septet_devnet::{Devnet, PortReservation, Service, ShardCluster, ShardMachine, get_service_base_port};
 use septet_ledger::Role;
 use septet_process::{Cluster, ProcessId, Program};
 use std::{
@@ -78,6 +78,8 @@ pub struct LocalBanks {
     pub cluster: Mutex<Cluster>,
     /// The Byzantine processes with the keys of replaced operators.
     replaced_operators: Mutex<Cluster>,
+    shard_machines: Vec<ShardMachine>,
+    shard_cluster: Mutex<ShardCluster>,
     network: NetworkEmulator,
     link_limits: [super::LinkLimits; septet_crypto::BANK_COUNT],
     state: Mutex<FaultState>,
@@ -86,7 +88,7 @@ pub struct LocalBanks {
     wrong_clock_banks: BTreeSet<BankId>,
     /// Declared after the processes, so that it is deleted once they have been killed.
     shared_segments: Option<SharedSegments>,
-    _ports: PortReservation,
+    _ports: [PortReservation; 2],
 }
 
 impl LocalBanks {
@@ -140,6 +142,11 @@ impl LocalBanks {
             devnet.banks.iter().try_for_each(|bank| segments.link_archive(bank))?;
         }
 
+        let shard_ports = PortReservation::acquire()?;
+        devnet.create_shard_machines(shard_ports.get_base_port(), workload.shard_machine_count)?;
+        let shard_machines = devnet.list_shard_machines()?;
+        let shard_cluster = ShardCluster::start(&shard_machines, &septet_binary)?.into();
+
         let mut honest_program = Program::from_septet(septet_binary);
         if let Some(cores) = &options.bank_cores {
             let executable = std::mem::replace(&mut honest_program.executable, "taskset".into());
@@ -172,13 +179,15 @@ impl LocalBanks {
             Self {
                 cluster,
                 replaced_operators,
+                shard_machines,
+                shard_cluster,
                 network,
                 link_limits,
                 state,
                 quorum_changes,
                 wrong_clock_banks,
                 shared_segments,
-                _ports: ports,
+                _ports: [ports, shard_ports],
             },
         ))
     }
@@ -199,13 +208,21 @@ impl LocalBanks {
             check_alive,
         )
         .await?;
+        devnet.wait_for_shards(READINESS_TIMEOUT, || self.check_shard_machines()).await?;
         self.network.set_limits(self.link_limits);
         Ok(())
     }
 
     /// Lists the role and the operating system's id of each running process.
     pub fn list_processes(&self) -> Vec<(String, u32)> {
-        self.cluster.lock().list_pids().into_iter().map(|(process, id)| (process.role.to_string(), id)).collect()
+        let shard_pids = self.shard_cluster.lock().list_pids().into_iter().map(|id| ("shard".to_owned(), id));
+        let bank_pids = self.cluster.lock().list_pids().into_iter();
+        bank_pids.map(|(process, id)| (process.role.to_string(), id)).chain(shard_pids).collect()
+    }
+
+    /// Fails if a shard machine has exited without being killed.
+    pub fn check_shard_machines(&self) -> Result<()> {
+        self.shard_cluster.lock().check_alive()
     }
 
     /// Returns the cause once the emulated network has failed.
@@ -229,6 +246,7 @@ impl LocalBanks {
         }
         self.quorum_changes.lock().push(QuorumChange { time_us: clock.read_us(), has_quorum: None });
         self.execute_action(action)?;
+        self.apply_to_shard_machines(action)?;
         apply_to_services()?;
         self.quorum_changes.lock().push(QuorumChange { time_us: clock.read_us(), has_quorum: state.has_quorum() });
         Ok(())
@@ -254,8 +272,34 @@ impl LocalBanks {
             Action::SendBadShares { banks, fraction } => banks
                 .iter()
                 .try_for_each(|bank| faulty::set_bad_share_fraction(cluster.get_directory(*bank), *fraction))?,
+            Action::WipeShardMachines { .. } => {}
             Action::Freeze { .. } | Action::Unfreeze { .. } | Action::Reveal { .. } => {}
             Action::ActivateRules { .. } | Action::ReplaceKeys { .. } | Action::ReplaceBank { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn apply_to_shard_machines(&self, action: &Action) -> Result<()> {
+        let (Action::Kill(Processes { shard_machines: numbers, .. })
+        | Action::Restart(Processes { shard_machines: numbers, .. })
+        | Action::Pause(Processes { shard_machines: numbers, .. })
+        | Action::Resume(Processes { shard_machines: numbers, .. })
+        | Action::WipeShardMachines { shard_machines: numbers }) = action
+        else {
+            return Ok(());
+        };
+        let (mut cluster, is_selected) =
+            (self.shard_cluster.lock(), |machine: &ShardMachine| numbers.contains(&machine.number));
+        let mut machines = self.shard_machines.iter().filter(|machine| is_selected(machine));
+        match action {
+            Action::Restart(_) => machines.try_for_each(|machine| cluster.start_machine(machine))?,
+            Action::Pause(_) => cluster.pause_machines(is_selected),
+            Action::Resume(_) => cluster.resume_machines(is_selected),
+            Action::Kill(_) => cluster.kill_machines(is_selected),
+            _ => {
+                cluster.kill_machines(is_selected);
+                machines.try_for_each(ShardMachine::wipe_disk)?;
+            }
         }
         Ok(())
     }

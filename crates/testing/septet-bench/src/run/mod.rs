@@ -174,6 +174,7 @@ impl Run {
         let Some(banks) = &self.local_banks else { return Ok(()) };
         banks.check_replaced_operators()?;
         record_exit(banks.cluster.lock().check_alive());
+        record_exit(banks.check_shard_machines());
         let actions =
             [Action::Heal {}, Action::Resume(Processes::select_all()), Action::Restart(Processes::select_all())];
         actions.iter().try_for_each(|action| self.inject_fault(action))

@@ -47,6 +47,8 @@ pub enum Action {
     Resume(Processes),
     /// Deletes the ledger data of killed banks.
     Wipe { banks: Vec<BankId> },
+    /// Kills these shard machines of every bank, and deletes their shards.
+    WipeShardMachines { shard_machines: Vec<u8> },
     /// Drops traffic between banks of different groups.
     Partition { groups: Vec<Vec<BankId>> },
     /// Removes the partition.
@@ -55,7 +57,8 @@ pub enum Action {
     SendBadShares { banks: Vec<BankId>, fraction: f64 },
 }
 
-/// Every process of `banks`, and the relays and mailbox hosts with these numbers.
+/// Every process of `banks` but their shard machines, and the relays, mailbox hosts and every bank's shard machines
+/// with these numbers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Processes {
@@ -64,6 +67,8 @@ pub struct Processes {
     pub relays: Vec<u8>,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub hosts: Vec<u8>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub shard_machines: Vec<u8>,
 }
 
 impl Processes {
@@ -72,15 +77,21 @@ impl Processes {
 
     /// Returns all processes of a network.
     pub fn select_all() -> Self {
-        Self { banks: BankId::ALL.into(), relays: Self::SERVICE_NUMBERS.into(), hosts: Self::SERVICE_NUMBERS.into() }
+        Self {
+            banks: BankId::ALL.into(),
+            relays: Self::SERVICE_NUMBERS.into(),
+            hosts: Self::SERVICE_NUMBERS.into(),
+            shard_machines: Vec::new(),
+        }
     }
 
-    fn validate(&self) -> Result<()> {
+    fn validate(&self, workload: &Workload) -> Result<()> {
+        check_shard_machines(&self.shard_machines, workload)?;
         for (name, numbers) in [("relays", &self.relays), ("hosts", &self.hosts)] {
             let is_valid = numbers.iter().all(|number| Self::SERVICE_NUMBERS.contains(number));
             ensure!(is_valid, "{name} is {numbers:?}, expected numbers among {:?}", Self::SERVICE_NUMBERS);
         }
-        ensure!(*self != Self::default(), "banks, relays and hosts are all empty");
+        ensure!(*self != Self::default(), "banks, relays, hosts and shard_machines are all empty");
         if self.banks.is_empty() { Ok(()) } else { check_banks("banks", &self.banks) }
     }
 }
@@ -146,7 +157,8 @@ impl Event {
             Action::Kill(processes)
             | Action::Restart(processes)
             | Action::Pause(processes)
-            | Action::Resume(processes) => processes.validate(),
+            | Action::Resume(processes) => processes.validate(workload),
+            Action::WipeShardMachines { shard_machines } => check_shard_machines(shard_machines, workload),
             Action::Wipe { banks } => {
                 for bank in banks {
                     ensure!(self.is_killed(workload, bank), "bank {bank} is running; wipe needs an earlier kill");
@@ -204,6 +216,16 @@ impl Workload {
         events.sort_by(|left, right| left.at_s.total_cmp(&right.at_s));
         events
     }
+}
+
+fn check_shard_machines(numbers: &[u8], workload: &Workload) -> Result<()> {
+    let count = workload.shard_machine_count;
+    let is_valid = numbers.iter().all(|number| (1..=count).contains(number));
+    ensure!(
+        is_valid,
+        "shard_machines is {numbers:?}, expected numbers from 1 to shard_machine_count, which is {count}"
+    );
+    Ok(())
 }
 
 fn check_quorum(approving_banks: &[BankId]) -> Result<()> {

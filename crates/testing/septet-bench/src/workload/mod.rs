@@ -27,6 +27,9 @@ pub const MAX_DURATION_S: f64 = 604_800.0;
 /// A connection with TLS takes two round trips, which must fit into the timeout of the shared connections.
 const MAX_WALLET_ROUND_TRIP_MS: f64 = 500.0;
 
+/// The machines of seven banks must fit one block of reserved ports.
+const MAX_SHARD_MACHINE_COUNT: u8 = 14;
+
 /// A validated workload. `docs/benchmark.md` describes each key.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -46,6 +49,8 @@ pub struct Workload {
     pub is_within_capacity: bool,
     #[serde(default)]
     pub uses_relays: bool,
+    #[serde(default)]
+    pub shard_machine_count: u8,
     #[serde(default)]
     pub proving_time_ms: Option<f64>,
     pub traffic: Traffic,
@@ -181,6 +186,11 @@ impl Workload {
         ensure!(
             !self.needs_relays() || self.get_first_rule_version() >= septet_ledger::RuleVersion::V4,
             "uses_relays and [wallets] need a ledger that starts under rule version 4 or later"
+        );
+        ensure!(
+            self.shard_machine_count != 1 && self.shard_machine_count <= MAX_SHARD_MACHINE_COUNT,
+            "shard_machine_count is {}, expected 0, or 2 to {MAX_SHARD_MACHINE_COUNT}",
+            self.shard_machine_count
         );
         self.traffic.validate().context("[traffic]")?;
         self.archive.iter().try_for_each(ArchivePolicy::validate).context("[archive]")?;

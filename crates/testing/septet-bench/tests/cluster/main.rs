@@ -13,3 +13,4 @@ mod harness;
 mod mock_worker;
 mod orders;
 mod payments;
+mod shards;
