@@ -109,7 +109,7 @@ wake-ups, but a gateway could then tell which of those threads a client is conne
 
 The generator rebuilt the whole freeze tree for every root, and started again whenever the list changed during the download. After a freeze of 810,000 accounts its wallets had stale
 roots for two minutes. It now applies the changes, or downloads only the shards that differ, hashes only their differences, and keeps its progress when the root moves on.
-With a load average of 250, nine orders for 810,000 accounts then stopped payments for 17 s, which still broke the checker's deadline. A mailbox host still rebuilds the whole tree after an order of more than 8,192 accounts.
+With a load average of 250, nine orders for 810,000 accounts then stopped payments for 17 s, which still broke the checker's deadline. A mailbox host then rebuilt the whole tree after an order of more than 8,192 accounts, and now [follows the changes](holds.md#hosts).
 
 ## On an idle machine
 

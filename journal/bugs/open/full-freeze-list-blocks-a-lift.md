@@ -1,11 +1,14 @@
 # With a full freeze list, a lift and a freeze wait for each other
 
-Status: open
+Status: open before rule version 4, and for one full shard
 
 **Found.** A model testing the console filled the list of 1,048,575 accounts. A further approved freeze waited for capacity, and shared an account with an active one.
 No checker could approve the lift of that one, which would have made room.
 
 **Cause.** A bank signs no lift while an approved freeze of one of its accounts is not on the ledger, because the account would be free in between.
+
+**Rule version 4** applies the limit to each of the 232 shards instead of the whole list. Account ids are hashes, so the list now fills only with about 240 million accounts, or if five banks approve a
+million invented ids of one shard, as the test below does.
 
 **Why it is open.** The ledger refuses the freeze before the lift, and applies a lift at once, so no order of the two keeps the common accounts frozen. The options:
 

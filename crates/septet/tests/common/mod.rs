@@ -2,11 +2,13 @@
 
 #![allow(dead_code, reason = "each test crate uses a subset")]
 
+use septet_config::BankDirectory;
 use septet_console::ConsoleClient;
 use septet_console::model::{IdentityRecord, OfficerRole, OrderRequest, OrderStatus};
 use septet_crypto::{BankId, OrderId, QUORUM};
 use septet_devnet::{Devnet, DevnetOptions, PortReservation};
-use septet_process::{Cluster, Program};
+use septet_ledger::Role;
+use septet_process::{BankConnection, Cluster, Program};
 use std::fmt::Debug;
 use std::path::Path;
 use std::time::{Duration, Instant};
@@ -81,6 +83,15 @@ pub fn spawn_devnet<'a>(
     let mut cluster = Cluster::new(&devnet.banks, Program::from_septet(EXECUTABLE));
     cluster.start_all().unwrap();
     (cluster, devnet, Resources { directory, _ports: ports })
+}
+
+/// Runs `task` with the console's connection to its bank, on a thread that can start a runtime.
+pub fn run_on_connection<T: Send>(
+    directory: &BankDirectory,
+    task: impl AsyncFnOnce(BankConnection) -> anyhow::Result<T> + Send,
+) -> T {
+    let run_task = || BankConnection::run(directory, Role::Console, task);
+    std::thread::scope(|scope| scope.spawn(run_task).join().unwrap()).unwrap()
 }
 
 pub fn create_identity(number: u64) -> IdentityRecord {

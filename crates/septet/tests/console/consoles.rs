@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, fs, path::PathBuf};
 
-use septet_config::BankDirectory;
 use septet_console::{
     ConsoleClient, Credentials, ErrorCode,
     model::{
@@ -13,10 +12,9 @@ use septet_console::{
 use septet_crypto::{AccountId, AccountKey, Amount, BankId, OrderId};
 use septet_devnet::{Cluster, Devnet, DevnetOptions, ProcessId};
 use septet_ledger::{GenesisContent, OrderKind, Role, RuleVersion};
-use septet_process::BankConnection;
 
 use crate::common::{self, Resources};
-pub use crate::common::{EXECUTABLE, TIMEOUT};
+pub use crate::common::{EXECUTABLE, TIMEOUT, run_on_connection};
 
 /// The limit at bank 1.
 pub const MAKER_DAILY_LIMIT: u64 = 1000;
@@ -35,15 +33,6 @@ pub fn create_registration(number: u64) -> RegistrationRequest {
 
 pub fn create_freeze(number: u64) -> OrderRequest {
     OrderRequest::new_sample(OrderKind::Freeze, &format!("F-{number}"), [AccountId(number.into())])
-}
-
-/// Runs `task` with the console's connection to its bank, on a thread that can start a runtime.
-pub fn run_on_connection<T: Send>(
-    directory: &BankDirectory,
-    task: impl AsyncFnOnce(BankConnection) -> anyhow::Result<T> + Send,
-) -> T {
-    let run_task = || BankConnection::run(directory, Role::Console, task);
-    std::thread::scope(|scope| scope.spawn(run_task).join().unwrap()).unwrap()
 }
 
 pub struct Consoles {

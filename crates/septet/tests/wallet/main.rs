@@ -11,6 +11,7 @@ mod deliveries;
 mod faults;
 mod freezes;
 mod gateway;
+mod holds;
 mod lost_blocks;
 mod network;
 mod old_copies;

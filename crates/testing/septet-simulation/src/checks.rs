@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, ensure};
 use septet_crypto::{BankId, EscrowKeystream, Nullifier, QUORUM};
 use septet_escrow::{ChunkHeader, SealedChunk, VerifiedShares, combine_shares};
 use septet_fixtures::{derive_link_key, derive_result_key};
@@ -29,12 +29,15 @@ const RECIPIENT: BankId = BankId::ALL[0];
 const LOOKUP_CONCURRENCY: usize = 32;
 const REVEALED_PAYMENT_COUNT: usize = 3;
 
-/// Checks that every bank's ledger has every acknowledged operation, and obeys the rules on nullifiers and freezes.
+/// Checks that every bank's ledger has every acknowledged operation, and obeys the rules on nullifiers, freezes and holds.
 pub async fn check_ledgers(clients: &Clients) -> Result<()> {
     let acknowledgements = clients.acknowledgements.lock().clone();
-    let sequences =
-        acknowledgements.iter().map(|acknowledgement| acknowledgement.certificate.entry.sequence.0 as usize);
-    let entry_count = sequences.max().context("no operation was acknowledged")? + 1;
+    let entry_counts = acknowledgements.iter().map(|Acknowledgement { operation, certificate, .. }| match operation {
+        // The checkpoint also covers the order's effects.
+        Operation::Order(_) => certificate.get_checkpoint().entry_count,
+        _ => certificate.entry.sequence.0 + 1,
+    });
+    let entry_count = entry_counts.max().context("no operation was acknowledged")? as usize;
     let ledger = read_ledger(&clients.cluster, BankId::ALL[0], entry_count).await?;
     for &bank in &BankId::ALL[1..] {
         ensure!(
@@ -51,7 +54,8 @@ pub async fn check_ledgers(clients: &Clients) -> Result<()> {
         );
     }
     check_spent_nullifiers(clients).await?;
-    check_rules(&ledger)
+    check_rules(&ledger)?;
+    crate::holds::check_holds(&clients.cluster, &ledger).await
 }
 
 /// Checks that the key index of every bank, wherever it is, has the nullifiers of the acknowledged operations.
@@ -72,7 +76,7 @@ async fn check_spent_nullifiers(clients: &Clients) -> Result<()> {
     Ok(())
 }
 
-/// Checks that no nullifier, id or tag repeats, that no account opens twice, and that no root outlives a freeze.
+/// Checks that no nullifier, id or tag repeats, that no account opens twice, and that no root outlives a freeze or hold.
 fn check_rules(ledger: &[(LedgerEntry, Operation)]) -> Result<()> {
     let (mut unique_values, mut opened_accounts) = (BTreeSet::new(), BTreeSet::new());
     let (mut used_roots, mut stale_roots) = (BTreeSet::new(), BTreeSet::new());
@@ -86,12 +90,12 @@ fn check_rules(ledger: &[(LedgerEntry, Operation)]) -> Result<()> {
                         ensure!(opened_accounts.insert(account), "operation {sequence} opens an account again");
                         None
                     }
-                    AccountKind::Burn { .. } => bail!("operation {sequence} burns money that no court has seized"),
+                    AccountKind::Burn { .. } => None,
                 };
                 ([list_unique_values(&body.transition), vec![body.id_nullifier]].concat(), freeze_root)
             }
             Operation::Sweep(body) => (list_unique_values(&body.transition), None),
-            Operation::Order(order) if order.content.get_kind() == OrderKind::Freeze => {
+            Operation::Order(order) if matches!(order.content.get_kind(), OrderKind::Freeze | OrderKind::Hold) => {
                 stale_roots.append(&mut used_roots);
                 continue;
             }

@@ -34,7 +34,7 @@ use crate::{
 };
 
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// An operation that a bank has confirmed.
 #[derive(Clone)]
@@ -95,7 +95,7 @@ impl Clients {
         self.acknowledgements.lock().last().map(|acknowledgement| acknowledgement.certificate.clone())
     }
 
-    fn draw_bank(&self) -> BankId {
+    pub(crate) fn draw_bank(&self) -> BankId {
         let banks = self.entry_banks.lock();
         banks[self.cluster.context.child("rng").random_range(0..banks.len())]
     }
@@ -132,7 +132,7 @@ impl Clients {
         derive_nullifier(value, time.as_millis() as u64)
     }
 
-    async fn draft_payment(&self) -> Draft {
+    pub(crate) async fn draft_payment(&self) -> Draft {
         let mut rng = self.cluster.context.child("rng");
         let [sender, recipient] = rng.random::<[u64; 2]>().map(|value| AccountId(value.into()));
         let plaintext = EscrowPlaintext { sender, recipient, amount: Amount(rng.random()) };
@@ -152,7 +152,7 @@ impl Clients {
     }
 
     /// Submits `draft` to random workers until it commits, or until one reports that a nullifier or the id is spent.
-    async fn settle_draft(&self, draft: Draft, kind: OperationKind) -> bool {
+    pub(crate) async fn settle_draft(&self, draft: Draft, kind: OperationKind) -> bool {
         let context = &self.cluster.context;
         let mut proven = self.prove_operation(&draft, kind).await;
         loop {
@@ -199,7 +199,7 @@ impl Clients {
         self.settle_one_draft(drafts.into_iter().map(|draft| (draft, OperationKind::Payment)).collect()).await;
     }
 
-    async fn register_account(&self, account_key: AccountKey) -> AccountId {
+    pub(crate) async fn register_account(&self, account_key: AccountKey) -> AccountId {
         let (bank, ledger_id) = (self.draw_bank(), GENESIS.get_ledger_id());
         let (account, escrow_key) =
             (AccountId::derive(&account_key, bank), self.fetch_context().await.drafter.escrow_key);

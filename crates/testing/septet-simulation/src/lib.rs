@@ -9,6 +9,7 @@ mod clients;
 mod cluster;
 mod environment;
 mod genesis;
+mod holds;
 mod keys;
 mod latency;
 mod lost_disks;

@@ -1,10 +1,11 @@
-//! Payments, openings and sweeps with simulated proofs.
+//! Payments, openings, burns and sweeps with simulated proofs.
 
 use rand::Rng;
 use septet_bench::simulator::{ACCOUNT_SIMULATOR, Draft, PaymentDrafter, ProvingCircuit, Roots, SWEEP_SIMULATOR};
 use septet_crypto::{AccountId, Month, MonthKey, Nullifier, hash_value};
 use septet_ledger::{AccountBody, AccountKind, Checkpoint, ProvenOperation, SweepBody, TransitionHeader};
 use septet_proof::{ACCOUNT_CIRCUIT_VERSION, CIRCUIT_VERSION, SWEEP_CIRCUIT_VERSION, SweepTransition};
+use std::num::NonZeroU64;
 
 /// What a client makes of a [`Draft`].
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -13,6 +14,8 @@ pub enum OperationKind {
     Payment,
     /// The opening of a registered account.
     Opening(AccountId),
+    /// The burn of what a court has seized from an account.
+    Burn(AccountId, NonZeroU64),
     /// A sweep that absorbs the draft's note as its input `note_index`.
     Sweep { note_index: usize },
 }
@@ -41,7 +44,14 @@ impl ProvingContext<'_> {
         let create_body = || self.drafter.complete_account_payments(&circuit, drafts).remove(0).body;
         match kind {
             OperationKind::Payment => self.drafter.complete_operations(&circuit, drafts).remove(0),
-            OperationKind::Opening(account) => self.prove_opening(create_body(), account, rng),
+            OperationKind::Opening(account) => {
+                let body = create_body();
+                let kind = AccountKind::Opening { account, tracing_point: body.transition.ephemeral_key };
+                self.prove_body(AccountBody { kind, ..body }, rng)
+            }
+            OperationKind::Burn(account, amount) => {
+                self.prove_body(AccountBody { kind: AccountKind::Burn { account, amount }, ..create_body() }, rng)
+            }
             OperationKind::Sweep { note_index } => self.prove_sweep(create_body(), note_index, rng),
         }
     }
@@ -50,9 +60,7 @@ impl ProvingContext<'_> {
         &self.month.as_ref().expect("the ledger has the account circuits").1
     }
 
-    fn prove_opening(&self, body: AccountBody, account: AccountId, rng: &mut impl Rng) -> ProvenOperation {
-        let kind = AccountKind::Opening { account, tracing_point: body.transition.ephemeral_key };
-        let body = AccountBody { kind, ..body };
+    fn prove_body(&self, body: AccountBody, rng: &mut impl Rng) -> ProvenOperation {
         let inputs = body.to_public_inputs(body.compute_hash(), self.drafter.escrow_key, self.get_month_key());
         let statement = (&ACCOUNT_SIMULATOR.start_proofs(1, rng)[0], inputs);
         (body, ACCOUNT_SIMULATOR.finish_proofs(ACCOUNT_CIRCUIT_VERSION, &[statement])[0]).into()

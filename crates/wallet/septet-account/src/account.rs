@@ -1,6 +1,7 @@
 //! The state machine's entry points.
 
 use crate::chains::{Chains, list_subaccounts};
+use crate::holds::KnownHolds;
 use crate::jobs::Jobs;
 use crate::notes::Notes;
 use crate::notices::Notices;
@@ -51,6 +52,10 @@ impl Default for Settings {
 pub struct Balance {
     /// The sum of all subaccounts and of the received payments that they have not absorbed.
     pub total: u128,
+    /// The sum of the courts' holds when the wallet last read the freeze list. It can exceed `total`.
+    pub held: u128,
+    /// What courts had seized by then. `total` includes it until the wallet has burned it.
+    pub seized: u128,
     /// The sum of the payments that the wallet is still trying to make.
     pub pending: u128,
     /// The number of payments that have not ended, including those that are about to fail.
@@ -120,6 +125,7 @@ pub(crate) struct Progress {
     pub has_frozen_attempt: bool,
     /// The block time before which banks could attribute a withdrawal to the account.
     pub withdrawal_time_ms: u64,
+    pub holds: KnownHolds,
 }
 
 #[derive(Default)]
@@ -162,6 +168,8 @@ pub struct Account {
     time_ms: u64,
     /// The floor of a hold, if a witness has shown one since the last [`Input::Pay`].
     pub(crate) floor: Option<Amount>,
+    /// Whether it has had an [`Input::UpdateHolds`]. A command that only pays thus starts no burn next to its payment.
+    pub(crate) may_burn: bool,
     pub(crate) request_ids: RequestIds,
 }
 
@@ -218,6 +226,7 @@ impl Account {
             frozen_time_ms: None,
             time_ms: 0,
             floor: None,
+            may_burn: false,
             request_ids: RequestIds::default(),
         };
         for bytes in working_values {
@@ -249,6 +258,8 @@ impl Account {
     pub fn get_balance(&self) -> Balance {
         Balance {
             total: self.chains.get_total() + self.notes.get_total() + self.jobs.get_unlocated_total(),
+            held: self.progress.holds.held.into(),
+            seized: self.progress.holds.seized.into(),
             pending: self.payments.get_total(),
             pending_count: self.payments.count_pending(),
             attempt_count: self.chains.list_attempts().count(),
@@ -415,6 +426,10 @@ impl Account {
             Input::RecordGap => self.progress.may_lack_payments = true,
             Input::RecordFullScan => self.progress.may_lack_payments = false,
             Input::RecordAccess => self.progress.access_time_ms = step.time_ms,
+            Input::UpdateHolds { amounts, time_ms } => {
+                self.progress.holds.update_amounts(amounts, time_ms);
+                (self.frozen_time_ms, self.may_burn) = (None, true);
+            }
             Input::ApplyRestart(restart) => rollback::apply_restart(self, step, &restart),
             Input::Answer(request, _) if request.0 < self.request_ids.first_valid => {}
             Input::Answer(request, answer) => self.apply_answer(step, request, answer),

@@ -52,6 +52,7 @@ pub(crate) enum Purpose<'a> {
     Payment(&'a Instruction),
     Move(Amount),
     Alias(PaymentId),
+    Burn(Amount),
 }
 
 /// All choices of the wallet that make up one attempt.
@@ -158,7 +159,7 @@ pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &W
         kind: match inputs.mode {
             AccountMode::Private { freeze_root, .. } => AccountKind::Private { freeze_root, withdrawal },
             AccountMode::Opening { account, tracing_point } => AccountKind::Opening { account, tracing_point },
-            AccountMode::Burn { .. } => unreachable!("no purpose is a burn"),
+            AccountMode::Burn { account, amount } => AccountKind::Burn { account, amount: amount.0.try_into().ok()? },
         },
     };
     let notice = address.map(|payee| Notice {
@@ -176,7 +177,9 @@ pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &W
 
 fn describe_purpose(purpose: &Purpose) -> (PaymentId, RecordKind, Memo) {
     match purpose {
-        Purpose::Opening | Purpose::Absorption => (PaymentId([0; 16]), RecordKind::Absorption, Memo::default()),
+        Purpose::Opening | Purpose::Absorption | Purpose::Burn(_) => {
+            (PaymentId([0; 16]), RecordKind::Absorption, Memo::default())
+        }
         Purpose::Move(_) => (PaymentId([0; 16]), RecordKind::Move, Memo::default()),
         Purpose::Alias(alias) => (*alias, RecordKind::Alias, Memo::default()),
         Purpose::Payment(instruction) => {
@@ -196,6 +199,7 @@ fn build_action(identity: &Identity, purpose: &Purpose, witness: &Witness) -> Op
     let sender = identity.keys.address.account_id;
     let (id, recipient, amount, withdrawal_amount) = match *purpose {
         Purpose::Opening => return Some(AccountAction::Opening),
+        Purpose::Burn(amount) => return Some(AccountAction::Burn(amount)),
         Purpose::Absorption | Purpose::Alias(_) => (None, sender, Amount::ZERO, Amount::ZERO),
         Purpose::Move(amount) => (None, sender, amount, Amount::ZERO),
         Purpose::Payment(instruction) => match instruction.to_terms().destination {
@@ -205,6 +209,7 @@ fn build_action(identity: &Identity, purpose: &Purpose, witness: &Witness) -> Op
             Destination::Withdrawal(_) => {
                 (Some(instruction.id.to_ledger_id()), sender, Amount::ZERO, instruction.amount)
             }
+            Destination::Seizure => unreachable!("no instruction is a seizure"),
         },
     };
     let freeze_witness = witness.freeze_witness.clone()?;

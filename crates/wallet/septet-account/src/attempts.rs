@@ -8,7 +8,7 @@ use crate::chains::{Action, Attempt, Head, Phase, Proving, list_subaccounts};
 use crate::step::{MAX_RETRY_DELAY_MS, Step};
 use crate::{Account, Answer, Failure, Request, RequestId, Witness};
 use crate::{Instruction, Recipient, settlement::MAX_WITHDRAWAL_DELAY_MS};
-use septet_crypto::{FreezeWitness, Note, Nullifier, Subaccount};
+use septet_crypto::{FreezeWitness, HeldAmounts, Note, Nullifier, Subaccount};
 
 /// An attempt remembers this many of its submissions. The commit of an earlier one only causes a scan.
 const MAX_REMEMBERED_SUBMISSIONS: usize = 8;
@@ -204,7 +204,7 @@ fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount,
             account.chains.save_chain(step, subaccount);
         }
         // A submitted payment could commit after an unfreeze, so it stays pending until its anchor expires.
-        if submissions.is_none() && matches!(action, Action::Pay | Action::Gather | Action::Move(_)) {
+        if submissions.is_none() && matches!(action, Action::Pay | Action::Gather | Action::Move(_) | Action::Burn(_)) {
             end_attempt(account, step, subaccount);
         } else {
             delay_attempt(account, step, subaccount);
@@ -213,7 +213,13 @@ fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount,
         account.payments.answer_alias_calls(step);
         return false;
     };
-    account.floor = if let FreezeWitness::Hold(hold) = freeze_witness { Some(hold.floor) } else { None };
+    let floor = if let FreezeWitness::Hold(hold) = freeze_witness { Some(hold.floor) } else { None };
+    let amounts = floor.map(|floor| HeldAmounts { floor, seized: witness.seized });
+    if !account.progress.holds.update_amounts(amounts, witness.anchor.time_ms) {
+        delay_attempt(account, step, subaccount);
+        return false;
+    }
+    account.floor = floor;
 
     let instruction = payment.filter(|_| action == Action::Pay).and_then(|id| account.payments.get_instruction(id));
     let outflow = match action {
@@ -231,7 +237,12 @@ fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount,
         Some((instruction.id, check_start(account, instruction, witness.anchor.time_ms).err()?))
     });
     failure.inspect(|&(id, failure)| account.payments.fail_payment(step, id, failure));
-    if is_blocked || failure.is_some() {
+    // Banks see a hold interrupt an attempt, as they see a freeze.
+    if is_blocked && let Some(submissions) = &mut get_attempt(account, subaccount).submissions {
+        submissions.is_attributable = true;
+    }
+    let is_excess_burn = matches!(action, Action::Burn(amount) if amount > witness.seized);
+    if is_blocked || is_excess_burn || failure.is_some() {
         abandon_attempt(account, step, subaccount);
         return false;
     }
@@ -271,6 +282,7 @@ fn request_proof(
         Action::Absorb | Action::Gather => Purpose::Absorption,
         Action::Move(amount) => Purpose::Move(amount),
         Action::RecordAlias(alias) => Purpose::Alias(alias),
+        Action::Burn(amount) => Purpose::Burn(amount),
         Action::Pay => {
             let instruction = attempt.payment.and_then(|id| account.payments.get_instruction(id));
             Purpose::Payment(instruction.expect("an attempt stops paying when its payment ends"))

@@ -34,6 +34,7 @@ pub(crate) enum Action {
     Pay,
     Move(Amount),
     RecordAlias(PaymentId),
+    Burn(Amount),
 }
 
 /// The answer that an attempt waits for.

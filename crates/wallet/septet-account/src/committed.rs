@@ -101,6 +101,7 @@ fn decrypt_output(
     effects: Effects,
 ) -> Option<Effects> {
     let label = match record.kind {
+        RecordKind::Absorption if matches!(body.kind, AccountKind::Burn { .. }) => PaymentLabel::Plain,
         RecordKind::Absorption => return Some(effects),
         RecordKind::Alias => return Some(Effects { alias: Some(record.id), ..effects }),
         RecordKind::LabelledPayment => PaymentLabel::from_first_circuit_salt(&record.salt),
@@ -119,10 +120,12 @@ fn decrypt_output(
             Destination::Withdrawal(withdrawal.paying_bank),
             Some(keys.derive_beneficiary_blinding(&record.salt)),
         ),
+        AccountKind::Burn { amount, .. } => (amount.into(), Destination::Seizure, None),
         _ => (note.amount, Destination::Account(note.owner), None),
     };
+    let id = if destination == Destination::Seizure { PaymentId::derive(&body.id_nullifier) } else { record.id };
     let payment = (record.kind != RecordKind::Move).then(|| SentPayment {
-        id: record.id,
+        id,
         reference: PaymentReference::new(operation.sequence, &body.compute_hash()),
         time_ms: operation.time_ms,
         position: operation.position + 1,

@@ -37,6 +37,8 @@ pub enum Destination {
     Account(AccountId),
     /// The bank that pays the withdrawal out.
     Withdrawal(BankId),
+    /// Nowhere: the wallet has burned what a court had seized.
+    Seizure,
 }
 
 /// The values that a repeated instruction must not change.

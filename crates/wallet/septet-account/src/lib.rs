@@ -14,6 +14,7 @@ mod committed;
 #[doc(hidden)]
 pub mod fuzzing;
 mod history;
+mod holds;
 mod ids;
 mod import;
 mod instruction;

@@ -6,7 +6,9 @@ use crate::{
     PaymentRequest, ProofTask, RestartCutoff, SentPayment,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{Address, BANK_COUNT, FreezeWitness, Month, MonthKey, Note, NotePath, Nullifier};
+use septet_crypto::{
+    Address, Amount, BANK_COUNT, FreezeWitness, HeldAmounts, Month, MonthKey, Note, NotePath, Nullifier,
+};
 use septet_escrow::ResultPublicKey;
 use septet_ledger::{Anchor, BeneficiaryError, NoteTag, OutputNote, PaymentReference, Sequence};
 use septet_proof::Proof;
@@ -57,6 +59,9 @@ pub enum Input {
     RecordGap,
     /// The driver has passed the account's outputs from a scan of the whole ledger.
     RecordFullScan,
+    /// The account is not frozen, and has these amounts in a freeze list from block time `time_ms` or later. The wallet
+    /// burns what is seized.
+    UpdateHolds { amounts: Option<HeldAmounts>, time_ms: u64 },
     /// Undoes the lost blocks of a restart, once. It must precede every input that comes from the restarted ledger.
     ApplyRestart(RestartCutoff),
     /// The driver has just done something that could identify the wallet, such as reading its mailbox.
@@ -173,6 +178,8 @@ pub struct Witness {
     pub freeze_witness: Option<FreezeWitness>,
     /// The version of the freeze list that has this leaf, unless the witness is for a sweep.
     pub freeze_version: Option<u64>,
+    /// The seized part of the floor in that leaf.
+    pub seized: Amount,
     /// The banks' current result keys. A withdrawal encrypts its claim to that of its paying bank.
     pub result_keys: [ResultPublicKey; BANK_COUNT],
 }

@@ -2,6 +2,7 @@
 
 use crate::attempts::start_attempt;
 use crate::chains::{Action, list_subaccounts};
+use crate::holds::plan_burn;
 use crate::step::Step;
 use crate::{Account, Failure, PaymentId, Request};
 use septet_crypto::{Amount, Subaccount};
@@ -34,8 +35,8 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
         return plan_import(account, step);
     }
     while plan_next_payment(account, step) {}
-    // Other operations would take the notes that a payment is gathering.
-    if is_gathering(account) {
+    // Other operations would take the notes that a payment or a burn is gathering.
+    if is_gathering(account) || plan_burn(account, step) {
         return;
     }
     for subaccount in list_idle_subaccounts(account) {
@@ -97,7 +98,7 @@ fn plan_absorption(
 }
 
 /// Lists the subaccounts without an attempt that are in use or have money, in ascending order of balance.
-fn list_idle_subaccounts(account: &Account) -> Vec<Subaccount> {
+pub(crate) fn list_idle_subaccounts(account: &Account) -> Vec<Subaccount> {
     let count = if account.progress.is_parallel { account.settings.subaccount_count.max(1) } else { 1 };
     let is_idle = |&subaccount: &Subaccount| {
         let chain = &account.chains[subaccount];
@@ -189,7 +190,7 @@ fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
 }
 
 /// Raises one subaccount's balance toward `required`, from the free notes and then from the other `idle` subaccounts.
-fn plan_gathering(account: &mut Account, step: &mut Step, required: u128, idle: &[Subaccount]) {
+pub(crate) fn plan_gathering(account: &mut Account, step: &mut Step, required: u128, idle: &[Subaccount]) {
     let richest = list_subaccounts()
         .max_by_key(|&subaccount| (account.chains[subaccount].get_balance(), std::cmp::Reverse(subaccount)));
     let target = richest.filter(|_| account.floor.is_none()).unwrap_or(Subaccount::MAIN);

@@ -11,8 +11,8 @@ use crate::records::IndexKey;
 use crate::rollback::UndoRecord;
 use crate::step::Step;
 use crate::{
-    Account, CommittedBody, CommittedOperation, Delivery, Instruction, PaymentId, SentPayment, attempts, paid_ids,
-    revocation, scan,
+    Account, CommittedBody, CommittedOperation, Delivery, Destination, Instruction, PaymentId, SentPayment, attempts,
+    paid_ids, revocation, scan,
 };
 use septet_crypto::{NoteCommitment, Nullifier, Subaccount};
 use septet_ledger::Sequence;
@@ -74,8 +74,13 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
             account.progress.withdrawal_time_ms = account.progress.withdrawal_time_ms.max(time_ms + delay_ms);
             account.progress.has_frozen_attempt &= account.notes.has_flagged_note();
         }
-        // The opening names the account.
-        if (state.subaccount, state.counter) == (Subaccount::MAIN, 1) {
+        let burn = payment.as_ref().filter(|payment| payment.terms.destination == Destination::Seizure);
+        if let Some(burn) = burn {
+            account.progress.holds.record_burn(burn.terms.amount, time_ms);
+            account.floor = None;
+        }
+        // The opening and a burn name the account.
+        if (state.subaccount, state.counter) == (Subaccount::MAIN, 1) || burn.is_some() {
             account.progress.access_time_ms = step.time_ms;
         }
     }

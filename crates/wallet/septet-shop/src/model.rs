@@ -155,8 +155,10 @@ pub struct Status {
     pub currency: String,
     /// The number of digits of a minor unit, such as 2 for cents.
     pub decimals: u8,
-    /// The balance, without the transfers that the wallet is paying.
+    /// The balance, without the transfers that the wallet is paying, and without what courts hold or have seized.
     pub available_minor_units: u128,
+    /// The amount that court orders hold. The shop still sells, and pays only from what exceeds it.
+    pub held_minor_units: u128,
     /// The number of received notes that the account has yet to absorb. One proof absorbs 16.
     pub unmerged_note_count: usize,
     /// The number of requests that the shop can issue without any bank. There is no limit, so it is always 2147483647.

@@ -80,6 +80,7 @@ impl Shop {
             currency: currency.code.clone(),
             decimals: currency.decimals,
             available_minor_units: status.available,
+            held_minor_units: status.held,
             unmerged_note_count: backlog.unabsorbed_count,
             reserved_request_count: RESERVED_REQUEST_COUNT,
             is_frozen: status.is_frozen,

@@ -4,7 +4,7 @@ use crate::reads::StatusQuery;
 use crate::records::Key;
 use crate::{Network, NetworkError, Result};
 use septet_account::Answer;
-use septet_crypto::{AccountId, FreezeChange, FreezeUpdate, get_freeze_shard_index};
+use septet_crypto::{AccountId, FreezeChange, FreezeUpdate, HeldAmounts, get_freeze_shard_index};
 use septet_ledger::view::GetFreezeExcerpt;
 use septet_mailbox::{Context, FreezeView, GetFreezeShards};
 use septet_mailbox_client::MailboxClient;
@@ -18,6 +18,11 @@ impl Network {
     /// Returns whether the account was frozen when the wallet last read the freeze list.
     pub fn is_frozen(&self) -> bool {
         self.state.freeze_view.lock().as_ref().is_some_and(|view| view.witness.is_none())
+    }
+
+    /// Returns the account's floor and seized amount if it was held, and not frozen, at that time.
+    pub fn get_held_amounts(&self) -> Option<HeldAmounts> {
+        self.state.freeze_view.lock().as_ref()?.held
     }
 
     /// Returns the view under the root of `context`, or under a later one if the banks supply it.

@@ -112,8 +112,9 @@ impl Network {
             month_key.ok_or_else(|| NetworkError::from_unavailable("the ledger has no monthly key yet"))?;
         let anchor_expiry_ms = anchor.time_ms + self.shared.get_committees().get_genesis().anchor_lifetime_ms;
         let freeze_version = view.as_ref().map(|view| view.version);
-        let freeze_witness = view.and_then(|view| view.witness.clone());
         let result_keys = self.shared.get_committees().get_newest().list_result_keys();
+        let freeze_witness = view.as_ref().and_then(|view| view.witness.clone());
+        let seized = view.as_ref().and_then(|view| view.held).map(|held| held.seized).unwrap_or_default();
         Ok(Witness {
             circuit_version,
             anchor,
@@ -123,6 +124,7 @@ impl Network {
             paths,
             freeze_witness,
             freeze_version,
+            seized,
             result_keys,
         })
     }

@@ -80,6 +80,10 @@ impl DriverState {
 pub struct Status {
     /// What the wallet can spend.
     pub available: u128,
+    /// The sum of the courts' holds, which can exceed the account's money. `available` is what exceeds it.
+    pub held: u128,
+    /// What courts have seized, and the wallet has yet to burn. `available` excludes it.
+    pub seized: u128,
     /// The sum of the pending payments. Each either commits or becomes available again.
     pub pending: u128,
     /// The number of pending payments.
@@ -116,7 +120,9 @@ impl Status {
         let Some(account) = account else { return status };
         let balance = account.get_balance();
         Self {
-            available: balance.total.saturating_sub(balance.pending),
+            available: balance.total.saturating_sub(balance.pending + balance.held + balance.seized),
+            held: balance.held,
+            seized: balance.seized,
             pending: balance.pending,
             pending_count: balance.pending_count,
             note_count: balance.note_count,

@@ -17,6 +17,10 @@ use std::{fmt, path::PathBuf};
 pub(super) struct BalanceReport {
     available: String,
     pending: String,
+    /// The sum of the courts' holds, if there are any.
+    held: Option<String>,
+    /// What courts have seized, until the history has it.
+    seized: Option<String>,
     currency: String,
     /// The ledger time of the last sync.
     synced_time: Option<String>,
@@ -38,6 +42,8 @@ impl BalanceReport {
         Self {
             available: currency.format_number(status.available),
             pending: currency.format_number(status.pending),
+            held: (status.held > 0).then(|| currency.format_number(status.held)),
+            seized: (status.seized > 0).then(|| currency.format_number(status.seized)),
             currency: currency.code.clone(),
             synced_time: status.synced_time_ms.map(format_time),
             is_current: status.is_current(),
@@ -55,6 +61,20 @@ impl BalanceReport {
 impl fmt::Display for BalanceReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "Available: {} {}", self.available, self.currency)?;
+        if let Some(held) = &self.held {
+            writeln!(
+                formatter,
+                "Held by court order: {held} {}. The account can pay only what exceeds it.",
+                self.currency
+            )?;
+        }
+        if let Some(seized) = &self.seized {
+            writeln!(
+                formatter,
+                "Seized by a court: {seized} {}, which `septet wallet sync` moves to the history",
+                self.currency
+            )?;
+        }
         if self.pending_count > 0 {
             writeln!(
                 formatter,
@@ -136,6 +156,7 @@ impl<'a> HistoryRow<'a> {
         let (kind, recipient) = match payment.terms.destination {
             Destination::Account(recipient) => ("sent", Some(recipient)),
             Destination::Withdrawal(_) => ("withdrawal", None),
+            Destination::Seizure => ("seizure", None),
         };
         Self {
             time: format_time(payment.time_ms),

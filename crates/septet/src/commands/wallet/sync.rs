@@ -68,6 +68,7 @@ fn describe_unpaid(instruction: &Instruction, failure: Failure) -> Value {
         Destination::Withdrawal(bank) => {
             json!({ "kind": "withdrawal", "paying_bank": bank, "beneficiary": terms.memo })
         }
+        Destination::Seizure => unreachable!("no instruction is a seizure"),
     };
     (value["id"], value["minor_units"]) = (json!(instruction.id), json!(terms.amount));
     value["cause"] = failure.to_string().into();

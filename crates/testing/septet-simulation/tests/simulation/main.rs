@@ -8,6 +8,7 @@ mod byzantine;
 mod clocks;
 mod committees;
 mod duplicates;
+mod holds;
 mod leaders;
 mod ledger_copies;
 mod lost_batches;

@@ -95,6 +95,7 @@ impl Bank {
                     month,
                     month_key: *month_key,
                     paths: self.tree.compute_paths(&positions),
+                    seized: Amount::ZERO,
                     freeze_witness: FreezeTree::default().find_gap(&account_id).map(FreezeWitness::Gap),
                     result_keys: state.get_committee(&self.bank.genesis).list_result_keys(),
                 }))

@@ -38,6 +38,7 @@ pub struct Statement {
     pub recipient: AccountId,
     pub amount: u64,
     pub withdrawal_amount: u64,
+    pub burned_amount: u64,
     /// The nullifiers of the state and of the real notes.
     pub consumed: Vec<Nullifier>,
     /// The positions of the real notes.
@@ -54,6 +55,9 @@ pub struct AccountModel {
     pub restriction: Restriction,
     /// The time of the last freeze, which is also the version of the freeze list that it has made.
     pub freeze_time_ms: Option<u64>,
+    /// What courts have seized of `money`. It adds to the floor of `restriction`.
+    pub seized: u64,
+    pub burns: Vec<u64>,
     /// The commit time and amount of each paid id.
     pub paid_ids: BTreeMap<PaymentId, (u64, u64)>,
     /// The payments and deposits to the account, each with its amount and payer.
@@ -151,6 +155,7 @@ fn describe_transition<const NOTE_COUNT: usize, const ELEMENT_COUNT: usize>(
         withdrawal_amount: 0,
         consumed: nullifiers().take(1 + list_notes().count()).collect(),
         positions: list_notes().map(|input| input.path.position).collect(),
+        burned_amount: 0,
         subaccount,
         unique_keys: nullifiers().map(|nullifier| nullifier.0).chain([inputs.tracing_tag.0]).collect(),
     }
@@ -338,15 +343,20 @@ impl Ledger {
 
     /// Each restriction has a freeze root of its own, so a change makes the account's proofs stale.
     fn get_freeze_witness(&self, account: AccountId) -> Option<FreezeWitness> {
-        match self.accounts[&account].restriction {
-            Restriction::Unrestricted => self.freeze_tree.find_gap(&account).map(FreezeWitness::Gap),
-            Restriction::Frozen => None,
-            Restriction::Held(floor) => {
-                let path =
-                    MerklePath::create_dummy(Domain::FreezeNode, HoldWitness::compute_leaf(account, Amount(floor)), 0);
-                Some(FreezeWitness::Hold(HoldWitness { account, floor: Amount(floor), path }))
+        match (self.accounts[&account].restriction, self.get_held_amounts(account)) {
+            (Restriction::Frozen, _) => None,
+            (_, None) => self.freeze_tree.find_gap(&account).map(FreezeWitness::Gap),
+            (_, Some(HeldAmounts { floor, .. })) => {
+                let path = MerklePath::create_dummy(Domain::FreezeNode, HoldWitness::compute_leaf(account, floor), 0);
+                Some(FreezeWitness::Hold(HoldWitness { account, floor, path }))
             }
         }
+    }
+
+    pub fn get_held_amounts(&self, account: AccountId) -> Option<HeldAmounts> {
+        let AccountModel { restriction, seized, .. } = self.accounts[&account];
+        let floor = seized + if let Restriction::Held(amount) = restriction { amount } else { 0 };
+        (floor > 0).then_some(HeldAmounts { floor: Amount(floor), seized: Amount(seized) })
     }
 
     pub fn fetch_witness(&mut self, account: AccountId, positions: &[u64], is_sweep: bool) -> Witness {
@@ -362,6 +372,7 @@ impl Ledger {
             paths: self.tree.compute_paths(positions),
             freeze_witness: self.get_freeze_witness(account),
             freeze_version: Some(self.time_ms),
+            seized: Amount(self.accounts[&account].seized),
             result_keys: *RESULT_KEYS,
         }
     }
@@ -386,6 +397,9 @@ impl Ledger {
                 );
                 let mut statement = describe_transition(&inputs.transition, &witness.transition, inputs.context.anchor);
                 statement.unique_keys.insert(0, inputs.id_nullifier.0);
+                if let AccountAction::Burn(amount) = witness.action {
+                    statement.burned_amount = amount.0;
+                }
                 if let AccountAction::Transfer(transfer) = &witness.action {
                     (statement.id, statement.recipient) = (transfer.id, transfer.recipient);
                     (statement.amount, statement.withdrawal_amount) = (transfer.amount.0, transfer.withdrawal_amount.0);
@@ -432,6 +446,7 @@ impl Ledger {
         if statement.unique_keys.iter().any(|key| self.spenders.contains_key(key))
             || !self.anchors.contains_key(&(header.anchor_time_ms, header.anchor))
             || self.time_ms > header.anchor_time_ms + ANCHOR_LIFETIME_MS
+            || statement.burned_amount > self.accounts[&statement.sender].seized
             || freeze_root.is_some_and(|root| Some(root) != accepted_root)
         {
             return Answer::Failed;
@@ -441,7 +456,10 @@ impl Ledger {
         let ((sequence, position), time_ms) = (self.append_entry(&leaves), self.time_ms);
         self.spenders.extend(statement.unique_keys.iter().map(|&key| (key, self.operations.len())));
         let outflow = statement.amount + statement.withdrawal_amount;
-        self.get_account(statement.sender).money -= u128::from(outflow);
+        let sender = self.get_account(statement.sender);
+        sender.money -= u128::from(outflow + statement.burned_amount);
+        sender.seized -= statement.burned_amount;
+        sender.burns.extend((statement.burned_amount > 0).then_some(statement.burned_amount));
         self.get_account(statement.recipient).money += u128::from(statement.amount);
         let month_key = self.get_month_key(header.month);
         let body = match body.clone() {

@@ -40,7 +40,16 @@ fn run_action(world: &mut World, backups: &mut [Disk]) {
         }
         35..45 => world.make_deposit(index, amount),
         45..47 => (0..17).for_each(|_| world.make_deposit(index, 1 + amount / 10)),
-        47..55 => world.read_mailbox(index),
+        47..53 => world.read_mailbox(index),
+        53..55 => {
+            let model = world.ledger.get_account(account_id);
+            // The first circuit of the model ignores holds, and approvers count no notes of that circuit.
+            if model.paid_ids.len() > model.first_circuit_payments.len() {
+                model.seized = (model.seized + amount / 4).min(model.money as u64);
+                model.restriction = Restriction::Held(amount);
+            }
+            world.read_freeze_list(index);
+        }
         55..60 => world.wallets[index].inputs.extend((0..ID_COUNT).map(|number| Input::Cancel(create_id(number)))),
         60..62 => {
             let snapshot = world.get_account(index).create_snapshot(2_000);

@@ -223,6 +223,34 @@ fn sweeps_sales_and_gathers_them_above_a_hold() {
 }
 
 #[test]
+fn gathers_a_seized_amount_and_burns_it_once() {
+    let mut world = create_world(SHOP, 10);
+    (1..100).for_each(|_| world.make_deposit(PAYER, 10));
+    world.run_until_idle();
+    let account_id = world.wallets[PAYER].account_id;
+    set_restriction(&mut world, Restriction::Held(50));
+    world.ledger.get_account(account_id).seized = 900;
+    let outdated =
+        Input::UpdateHolds { amounts: world.ledger.get_held_amounts(account_id), time_ms: world.ledger.time_ms };
+    world.read_freeze_list(PAYER);
+    world.run_until_idle();
+    let operation_count = world.ledger.accepted.len();
+    let burn = list_accepted(&world).into_iter().find(|statement| statement.burned_amount > 0).unwrap();
+    assert_eq!((burn.burned_amount, burn.positions.len()), (900, 0));
+
+    world.wallets[PAYER].inputs.push(outdated);
+    world.run_until_idle();
+    let balance = world.get_balance(PAYER);
+    assert_eq!(
+        (balance.total, balance.held, balance.seized, world.ledger.accepted.len()),
+        (100, 50, 0, operation_count)
+    );
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_withdrawal(1, 51)]), [Err(Failure::InsufficientFunds)]);
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_withdrawal(1, 50)]), [Ok(50)]);
+    world.check_final_state();
+}
+
+#[test]
 fn pays_from_notes_whose_sum_exceeds_a_balance() {
     let mut world = create_world(Settings::default(), u64::MAX);
     (0..2).for_each(|_| world.make_deposit(PAYER, u64::MAX));

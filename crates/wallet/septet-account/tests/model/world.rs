@@ -1,6 +1,6 @@
 //! Drivers of wallets, a network that loses, repeats and reorders, and the checks of what the wallets report.
 
-use crate::ledger::{ANCHOR_LIFETIME_MS, Ledger, compute_body_hash};
+use crate::ledger::{ANCHOR_LIFETIME_MS, Ledger, Restriction, compute_body_hash};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use septet_account::*;
@@ -260,6 +260,16 @@ impl World {
         wallet.inputs.extend(deliveries.copied().map(create_receipt_input).chain([Input::RecordAccess]));
     }
 
+    /// Gives the wallet its amounts in the freeze list, as a sync does.
+    pub fn read_freeze_list(&mut self, index: usize) {
+        let (wallet, time_ms) = (&mut self.wallets[index], self.ledger.time_ms);
+        if self.ledger.accounts[&wallet.account_id].restriction != Restriction::Frozen {
+            wallet
+                .inputs
+                .push(Input::UpdateHolds { amounts: self.ledger.get_held_amounts(wallet.account_id), time_ms });
+        }
+    }
+
     pub fn pay_instructions(&mut self, index: usize, instructions: Vec<Instruction>) {
         for instruction in &instructions {
             self.wallets[index].command_times_ms.entry(instruction.id).or_insert(self.ledger.time_ms);
@@ -380,6 +390,8 @@ impl World {
         let (disk, hash) = (&mut self.wallets[index].disk, compute_body_hash(body));
         let statement = &self.ledger.statements[&hash];
         let purpose = (statement.id, statement.amount + statement.withdrawal_amount);
+        // A burn names the account, so it must not share a nullifier with a move of the same amount either.
+        let purpose = if statement.burned_amount > 0 { (None, !statement.burned_amount) } else { purpose };
         for (&nullifier, &position) in statement.consumed.iter().zip([0].iter().chain(&statement.positions)) {
             // A wallet forgets a lost note, so it cannot know that a new one at the same position is equal.
             let generation =
@@ -519,6 +531,7 @@ impl World {
         while operation_count.replace(self.ledger.operations.len()) != Some(self.ledger.operations.len()) {
             for index in 0..self.wallets.len() {
                 self.read_mailbox(index);
+                self.read_freeze_list(index);
                 self.wallets[index].inputs.push(Input::Sync);
             }
             self.run_until_idle();
@@ -532,13 +545,17 @@ impl World {
             let expected = Balance { total: model.money, pending: 0, job_count: 0, is_restoring: false, ..balance };
             assert_eq!(balance, expected, "wallet {index}");
 
-            let (mut sent, mut received) = (Vec::new(), Vec::new());
+            let (mut sent, mut received, mut burns) = (Vec::new(), Vec::new(), Vec::new());
             for bytes in wallet.disk.list_values(Table::History) {
                 match HistoryEntry::from_bytes(bytes).unwrap() {
+                    HistoryEntry::Sent(payment) if payment.terms.destination == Destination::Seizure => {
+                        burns.push(payment.terms.amount.0)
+                    }
                     HistoryEntry::Sent(payment) => sent.push((payment.id.to_ledger_id(), payment.terms.amount.0)),
                     HistoryEntry::Received(payment) => received.push((payment.reference, payment.amount.0)),
                 }
             }
+            assert_eq!((&burns, balance.seized, model.seized), (&model.burns, 0, 0), "wallet {index}");
             sent.sort();
             assert_eq!(sent, model.paid_ids.iter().map(|(&id, &(_, amount))| (id, amount)).collect::<Vec<_>>());
             let deliveries = model.deliveries.iter().map(|&(delivery, amount, _)| (delivery.reference, amount));

@@ -192,6 +192,7 @@ pub fn settle_transfer(connection: &Connection, payment: &SentPayment) -> Result
     let Some(transfer) = transfer else { return Ok(None) };
     let SentPayment { reference, time_ms, terms, .. } = payment;
     let (payee, has_same_payee) = match terms.destination {
+        Destination::Seizure => return Ok(None),
         Destination::Withdrawal(_) => (terms.memo.to_string(), true),
         Destination::Account(recipient) => match transfer.payee.parse::<PaymentRequest>() {
             Ok(request) if request.address.account_id == recipient => (transfer.payee.clone(), true),

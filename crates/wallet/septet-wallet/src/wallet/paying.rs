@@ -2,7 +2,7 @@
 
 use super::{SyncOptions, Wallet};
 use crate::engine::{Draft, Outcome, Store};
-use crate::{Result, WalletError};
+use crate::{Result, Status, WalletError};
 use septet_account::{Failure, Input, Instruction, PaymentGroup, PaymentId, RowCheck, SentPayment, Terms};
 use septet_ledger::{RuleVersion, view::CommittedOperation};
 use std::collections::BTreeMap;
@@ -71,10 +71,13 @@ impl Wallet {
         let currency = &self.get_genesis().currency;
         match failure {
             Failure::InsufficientFunds => {
-                let available = self.get_status().available;
-                let hold_note = if available >= required { ", part of which a court order holds" } else { "" };
+                let Status { available, held, .. } = self.get_status();
+                let hold_note = match held {
+                    0 => String::new(),
+                    _ => format!(" beyond the {} that a court order holds", currency.format_amount(held)),
+                };
                 WalletError::InsufficientFunds {
-                    available: currency.format_amount(available) + hold_note,
+                    available: currency.format_amount(available) + &hold_note,
                     required: currency.format_amount(required),
                 }
             }

@@ -39,6 +39,14 @@ impl Draft<'_> {
         if has_restarted { Err(WalletError::LostBlocks) } else { Ok(()) }
     }
 
+    /// Passes the core the account's holds in the freeze list that the wallet has read at block time `time_ms`.
+    fn update_holds(&mut self, time_ms: u64) {
+        let (amounts, status) = (self.engine.network.get_held_amounts(), self.store.get_status());
+        if !status.is_frozen && (amounts.is_some() || status.held + status.seized > 0) {
+            self.inputs.push(Input::UpdateHolds { amounts, time_ms });
+        }
+    }
+
     /// Saves `mail` together with the cursors that follow it, and returns whether more follows.
     fn accept_mail(&mut self, mail: Mail) -> bool {
         self.store.state.is_snapshot_outdated |= !mail.inputs.is_empty();
@@ -255,6 +263,7 @@ impl Wallet {
             engine.wait_for_reads(failure_count, |activity| !activity.has_due_reads).await?;
         }
         let finish = move |draft: &mut Draft<'_>| {
+            draft.update_holds(time_ms);
             let state = &mut draft.store.state;
             (state.synced_time_ms, state.synced_note_count, state.is_complete) = (Some(time_ms), note_count, true);
             Ok(())
