@@ -35,6 +35,8 @@ pub struct MockLedger {
     pub liar_count: usize,
     /// Whether the banks refuse all requests for tiles.
     pub withholds_tiles: bool,
+    /// Whether they refuse all requests for shards of the freeze list.
+    pub withholds_shards: bool,
     /// How long the banks wait for the checkpoint that a context read asks for.
     pub poll_timeout: Duration,
 }
@@ -70,7 +72,16 @@ impl MockLedger {
         };
         let status = LedgerStatus { certified_checkpoint: certify_checkpoint(checkpoint), parameters };
         let (levels, poll_timeout) = (Default::default(), Duration::from_millis(100));
-        Self { status, levels, frontier, freeze_tree, liar_count: 2, withholds_tiles: false, poll_timeout }
+        Self {
+            status,
+            levels,
+            frontier,
+            freeze_tree,
+            liar_count: 2,
+            withholds_tiles: false,
+            withholds_shards: false,
+            poll_timeout,
+        }
     }
 
     pub fn get_checkpoint(&self) -> Checkpoint {
@@ -125,7 +136,7 @@ impl MockLedger {
             let mut changes = self.freeze_tree.list_changes(ListFreezeChanges::from_path(path).ok()?.since_version);
             changes.iter_mut().filter(|_| is_liar).for_each(|changes| _ = changes.pop());
             encode_response(&changes)
-        } else if path.starts_with(endpoint::FREEZE_SHARDS.get_prefix()) {
+        } else if path.starts_with(endpoint::FREEZE_SHARDS.get_prefix()) && !self.withholds_shards {
             let query = GetFreezeExcerpt::from_path(path).ok()?;
             let mut excerpt = self.freeze_tree.get_excerpt(query.first_shard.into(), query.shard_count.into());
             excerpt.shards.iter_mut().filter(|_| is_liar).for_each(|slots| _ = slots.pop());

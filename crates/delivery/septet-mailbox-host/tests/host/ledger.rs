@@ -5,7 +5,9 @@ use std::sync::{
     atomic::{AtomicBool, Ordering},
 };
 
-use septet_crypto::{AccountId, FreezeChange, NoteCommitment, PartialNoteTree, poseidon::Domain};
+use septet_crypto::{
+    AccountId, Amount, FreezeChange, FreezeTree, HeldAmounts, NoteCommitment, PartialNoteTree, poseidon::Domain,
+};
 use septet_fixtures::derive_element;
 use septet_ledger::CurrentCommittee;
 use septet_mailbox::{
@@ -106,6 +108,37 @@ async fn learns_of_a_freeze_without_a_new_note() {
     network.ledger.send_modify(|ledger| ledger.append_block(0..0, &list_freezes(0..1)));
     let context = network.wait_for_context().await;
     assert_eq!(network.client.fetch_freeze_view(&context, &derive_account(0), None).await.unwrap().witness, None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn follows_batches_of_holds_by_their_changes_and_otherwise_by_shards() {
+    let network = Network::start_with(&Handle::current(), None, |ledger| {
+        ledger.withholds_shards = true;
+        ledger.append_block(0..1, &[]);
+    })
+    .await;
+    let to_amounts = |floor| HeldAmounts { floor: Amount(floor), seized: Amount(1) };
+    let list_holds = |count, floor| {
+        Vec::from_iter((0..count).map(|index| FreezeChange::Hold(derive_account(index), to_amounts(floor))))
+    };
+    let check_floor = async |floor| {
+        let context = network.wait_for_context().await;
+        let view = network.client.fetch_freeze_view(&context, &derive_account(0), None).await.unwrap();
+        assert_eq!(view.held, Some(to_amounts(floor)));
+        assert_eq!(view.witness.unwrap().compute_root(), Some(context.get_checkpoint().freeze_root));
+    };
+    network.wait_for_context().await;
+    network.ledger.send_modify(|ledger| ledger.append_block(0..0, &list_holds(20_000, 5)));
+    check_floor(5).await;
+
+    // A bank that has restarted has no changes.
+    network.ledger.send_modify(|ledger| {
+        ledger.append_block(0..0, &list_holds(100, 6));
+        ledger.freeze_tree =
+            FreezeTree::restore(ledger.freeze_tree.version(), ledger.freeze_tree.list_entries()).unwrap();
+        ledger.withholds_shards = false;
+    });
+    check_floor(6).await;
 }
 
 /// During a run of lifts, each bank's list has changed again by the time a host asks for it, and so has each host's.

@@ -293,8 +293,8 @@ fn measure_blocks_with_many_held_accounts() {
         assert!(outcomes.iter().all(|outcome| matches!(outcome, Outcome::Accepted { .. })), "{outcomes:?}");
         start.elapsed()
     };
-    for round in 0..75 {
-        let derive_debtor = |index| AccountId(derive_element("test/debtor", round << 32 | index));
+    for round in 0..75_u64 {
+        let derive_debtor = |index: u64| AccountId(derive_element("test/debtor", round << 32 | index));
         let accounts = Vec::from_iter((0..27_000).map(derive_debtor));
         let hold = create_hold(&bank, false, accounts.iter().map(|&account| create_hold_row(account, 9)));
         let hold_time = measure_block(&mut bank, 600_000, vec![hold.clone()]);
@@ -305,13 +305,16 @@ fn measure_blocks_with_many_held_accounts() {
         let rows = accounts.iter().zip(0..22_000).map(to_row).collect();
         let seizure = approve_action(&bank, OrderAction::Seize { recipient: derive_account(COURT), rows });
         let seizure_time = measure_block(&mut bank, 1, vec![seizure]);
-        let burn = create_burn(&bank, round, accounts[0], 5);
-        let (burn_time, empty_time) =
-            (measure_block(&mut bank, 1, vec![burn]), measure_block(&mut bank, 1, Vec::new()));
+        let measure_burn = |index: u64| {
+            let burn = create_burn(&bank, round << 32 | index, accounts[index as usize], 5);
+            measure_block(&mut bank, 1, vec![burn])
+        };
+        let burn_time = (0..20).map(measure_burn).min().unwrap();
+        let empty_time = measure_block(&mut bank, 1, Vec::new());
         if [0, 1, 9, 36, 74].contains(&round) {
             let count = bank.get_state().extension.holds.get_totals().account_count;
             println!(
-                "{count} accounts: holds {hold_time:?}, seizures {seizure_time:?}, burn {burn_time:?}, none {empty_time:?}"
+                "{count} accounts: holds {hold_time:?}, seizures {seizure_time:?}, fastest burn {burn_time:?}, none {empty_time:?}"
             );
         }
     }
