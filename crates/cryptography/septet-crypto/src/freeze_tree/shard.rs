@@ -9,7 +9,7 @@ use crate::merkle::{get_ancestor_index, get_children};
 use crate::poseidon::{Domain, hash, hash_many};
 use crate::{AccountId, Children, DecodeError, FREEZE_TREE_DEPTH, FieldElement, MerklePath, Scalar, TREE_ARITY};
 use ff::Field;
-use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
+use rpds::RedBlackTreeMapSync;
 use std::ops::Bound;
 
 /// The first leaf of a shard's upper half, which has two leaves for each held account.
@@ -22,8 +22,8 @@ pub struct FreezeShard {
     entries: RedBlackTreeMapSync<AccountId, (u32, Option<HeldAmounts>)>,
     /// The account that precedes each slot's gap. It is `None` in slot 0 and in free slots.
     accounts: ChunkedArray<Option<AccountId>>,
-    /// The free slots. Those above all slots that were ever used are left out.
-    free_slots: RedBlackTreeSetSync<usize>,
+    /// The start and the end of each range of free slots. Those above all slots that were ever used are left out.
+    free_slots: RedBlackTreeMapSync<usize, usize>,
     held_count: usize,
     gap_levels: Levels,
     /// Its leaf 0 is the shard's [`FIRST_HOLD_LEAF`].
@@ -38,7 +38,7 @@ impl FreezeShard {
             index,
             entries: RedBlackTreeMapSync::new_sync(),
             accounts: ChunkedArray::new(None),
-            free_slots: RedBlackTreeSetSync::new_sync(),
+            free_slots: RedBlackTreeMapSync::new_sync(),
             held_count: entries.iter().filter(|entry| entry.held.is_some()).count(),
             gap_levels: Levels::new(),
             hold_levels: Levels::new(),
@@ -56,10 +56,12 @@ impl FreezeShard {
             shard.entries.insert_mut(account, (slot, held));
         }
         let to_slot = |entry: &ShardEntry| entry.slot as usize;
-        let last_slot = entries.iter().map(to_slot).max().unwrap_or(0);
-        shard.free_slots = (1..=last_slot).filter(|&slot| shard.accounts.get(slot).is_none()).collect();
+        let mut slots = Vec::from_iter(entries.iter().map(to_slot).chain([0]));
+        slots.sort_unstable();
+        let ranges = slots.array_windows().map(|&[used, next]| (used + 1, next));
+        shard.free_slots = ranges.filter(|(start, end)| start < end).collect();
         let hold_slots = entries.iter().filter(|entry| entry.held.is_some()).map(to_slot).collect();
-        shard.rehash_slots(entries.iter().map(to_slot).chain([0]).collect(), hold_slots);
+        shard.rehash_slots(slots, hold_slots);
         Ok(shard)
     }
 
@@ -116,7 +118,7 @@ impl FreezeShard {
                 self.entries.insert_mut(account, (slot as u32, held));
             } else {
                 self.entries.remove_mut(&account);
-                self.free_slots.insert_mut(slot);
+                self.free_slots.insert_mut(slot, slot + 1);
             }
             if is_listed != previous.is_some() {
                 self.accounts.set(slot, is_listed.then_some(account));
@@ -173,9 +175,13 @@ impl FreezeShard {
 
     /// Returns the lowest free slot.
     fn allocate_slot(&mut self) -> usize {
-        let slot = self.free_slots.first().copied().unwrap_or(self.entries.size() + 1);
+        let next_slot = self.entries.size() + 1;
+        let (slot, end) = self.free_slots.first().map_or((next_slot, next_slot), |(&start, &end)| (start, end));
         assert!(slot <= FREEZE_TREE_CAPACITY, "freeze shard {} is full", self.index);
         self.free_slots.remove_mut(&slot);
+        if slot + 1 < end {
+            self.free_slots.insert_mut(slot + 1, end);
+        }
         slot
     }
 

@@ -123,6 +123,16 @@ fn follows_a_shard_from_an_excerpt_and_updates() {
 }
 
 #[test]
+fn fills_the_lowest_free_slots_of_a_restored_shard() {
+    let accounts = [1, 2, 3, 4, 5, 6, 7].map(|id| AccountId(id.into()));
+    let entries = [(accounts[0], 5), (accounts[1], 3)].map(|(account, slot)| ShardEntry::for_freeze(account, slot));
+    let mut shard = FreezeShard::restore(0, &entries).unwrap();
+    shard.apply(&[Unfreeze(accounts[1])]);
+    shard.apply(&accounts.map(Freeze));
+    assert_eq!(accounts.map(|account| shard.get_slot(&account).unwrap()), [5, 1, 2, 3, 4, 6, 7]);
+}
+
+#[test]
 fn rejects_invalid_slots() {
     let [first, second] = [1, 2].map(|id| AccountId(id.into()));
     let to_entry = |(account, slot)| ShardEntry::for_freeze(account, slot);
