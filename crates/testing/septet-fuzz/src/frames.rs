@@ -97,7 +97,9 @@ fn generate_consensus_segment(rng: &mut ChaCha8Rng) -> Vec<u8> {
 
 /// Only a record that replaces the state can lower the finalized view, and the replayed state can be logged again.
 fn check_consensus_records(input: &[u8]) -> bool {
-    let Some(records) = decode_canonical::<Vec<Record>>(input) else { return false };
+    // A restart consent of version 0.3.0 is written back in the current format, so only that encoding is canonical.
+    let Ok(records) = decode::<Vec<Record>>(input) else { return false };
+    assert!(decode_canonical::<Vec<Record>>(&encode(&records)).is_some());
     let mut state = VoteState::default();
     for record in records {
         let replaces_state = matches!(record, Record::State(_) | Record::StateV1(_));
