@@ -41,7 +41,15 @@ A store keeps the state of several blocks, so a change copied its whole shard, a
 
 `cargo test -p septet-ledger --test execution measure_blocks_with_many -- --ignored --nocapture`, at `opt-level` 1 on an AMD EPYC (Zen 5, with AVX-512 IFMA) that other builds were loading, so only the trend counts:
 
-TABLE
+| Held accounts | 27,000 holds | 22,000 seizures | Fastest of 20 burns | Empty block |
+|--:|--:|--:|--:|--:|
+| 27,000 | 408 ms | 188 ms | 0.53 ms | 8 µs |
+| 54,000 | 410 ms | 349 ms | 0.54 ms | 9 µs |
+| 270,000 | 2,527 ms | 1,487 ms | 0.68 ms | 12 µs |
+| 999,000 | 2,702 ms | 1,081 ms | 0.62 ms | 9 µs |
+| 2,025,000 | 1,155 ms | 926 ms | 0.71 ms | 19 µs |
+
+The load average was about 100 on 32 cores. In an earlier run, the same batches of holds took 470 to 1,425 ms, and the single burn after each seizure up to 90 ms.
 
 Every payment behind a batch waits for its block. That is the cost that remains, and applying the rows of different shards in parallel would lower it.
 
@@ -55,3 +63,11 @@ A wallet still gets at most 5,000 changes, and so downloads its group of shards 
 
 A burn shows its account and amount. The wallet gathers the amount first, because a burn in parts would show the balances of subaccounts. It burns only after a sync, because a burn next to a withdrawal
 would name the account that withdrew. A witness from before the wallet's own burn still has the higher floor, and would make a covered payment fail, so the wallet waits for a newer one.
+
+## Checks
+
+The model in `tests/execution/hold_model.rs` lets debtors spend all that any recent root allows, and lets approvers seize all that a hold has caught, from inquiries of any age. With the current `seized` in place of
+`seized_at_version`, it fails with "a seizure has created money". If a routine hold keeps the accepted roots, it fails with "spends held money".
+
+A seizure is not bound to the history in which it was approved. After a restart that loses an incoming payment but keeps the hold, its version is still current. Binding it would need the block time of the newest inquiry
+in the order, which every approver checks and execution looks up. That was not built.
