@@ -74,3 +74,14 @@ Every process executed its program again. The index above no longer opens slowly
 | **Stop execution and the log writer cooperatively, abort the rest, and start it with the open store** | Chosen. It is a crash to everything but the store, and any refusal falls back to `execve` |
 
 The changed bank, workers, custodians and consoles still execute their programs again. They hold no state that grows with the ledger.
+
+In the simulation, with 30 ms round trips, a payment that starts right after a change settles in 96 ms. `committee-change.toml` at 0.2% of full size had a gap of 1.7 s, on a machine whose load average of 300 gave
+ordinary payments a median of 1.8 s. That run shows only that six validators continued. The gap at full size is not measured.
+
+## The wiped bank of the main job
+
+In three runs on Zen 3, the wiped bank was not ready 39 s after its start. We suspected that its custodian waited for key dealings from the backfill. It does not: it asks for them with
+`GetEntries`, which the peers answer during a gap, and `installs_snapshot_while_one_bank_lies_and_one_stalls` has such a custodian decrypt while all history is withheld.
+
+The likely cause is the install. 1.1 billion keys cost 290 core-seconds at niceness 10, on cores that the banks and the generator mostly use. That took 29 to 35 s on the faster machine with IFMA, and the validator's `/ready` then also
+waits for the backfill of 800,000 payments. The run was not repeated, so this is a calculation and nothing was changed for it.

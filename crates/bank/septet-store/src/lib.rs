@@ -16,6 +16,8 @@ mod committees;
 mod disk;
 mod error;
 mod frame;
+#[doc(hidden)]
+pub mod fuzzing;
 mod gap;
 mod index;
 mod maintenance;

@@ -69,6 +69,8 @@ pub const DECODERS: &[Decoder] = &[
     Decoder { generate_input: generate_batch_evidence, ..describe_type::<BatchEvidence>("batch_evidence") },
     describe_type::<ReadRequest>("read_request"),
     describe_type::<ReadResponse>("read_response"),
+    describe_type::<septet_store::fuzzing::SegmentsAnswer>("gap_segments"),
+    describe_type::<septet_store::fuzzing::BlocksAnswer>("gap_blocks"),
     describe_type::<Query>("query"),
     describe_type::<QueryResult>("query_result"),
     describe_type::<<WorkerProtocol as Protocol>::Request>("worker_request"),
