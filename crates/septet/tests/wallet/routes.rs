@@ -156,3 +156,25 @@ async fn finds_the_payment_of_another_copy_without_any_sign_of_it() {
     wallet.update_balance(SyncOptions::default()).await.unwrap();
     assert_eq!(wallet.get_status().available, 9_900);
 }
+
+/// The ledger also has `SEPTET_OTHER_COUNT` payments of others, which follow each tenth of the wallet's.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a benchmark"]
+async fn measure_restore() {
+    const PAYMENT_COUNT: usize = 1_000;
+    let other_count: usize = std::env::var("SEPTET_OTHER_COUNT").map_or(0, |text| text.parse().unwrap());
+    let network = Network::start().await;
+    let (payer, payee) =
+        tokio::join!(create_wallet(&network, 1, Options::for_batch()), create_wallet(&network, 2, Options::default()));
+    for batch_name in (0..10).map(|index| format!("batch {index}")) {
+        let rows = (0..PAYMENT_COUNT / 10).map(|index| create_instruction(&payee, &format!("{batch_name} {index}")));
+        assert!(payer.pay_batch(&batch_name, rows.collect(), true).await.error.is_none());
+        network.commit_outputs(&vec![None; other_count / 10]).await;
+    }
+    payer.sync(SyncOptions::default()).await.unwrap();
+    let (restored, start) = (open_wallet(&network, 1, Options::default()).await, std::time::Instant::now());
+    let options = SyncOptions { max_scan_count: Some(0), ..SyncOptions::default() };
+    restored.update_balance(options).await.unwrap();
+    println!("{:?}: {:?}", start.elapsed(), restored.get_shared_network().get_statistics().sum_traffic(""));
+    assert_eq!(restored.get_status().available, (10_000 - PAYMENT_COUNT) as u128);
+}

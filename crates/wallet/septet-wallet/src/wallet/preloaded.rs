@@ -9,6 +9,9 @@ impl Wallet {
     #[doc(hidden)]
     pub async fn start_preloaded_account(&self, notes: Vec<ImportedNote>) -> Result<()> {
         self.load_core().await?;
+        // A registration's path would come with its search, so that the opening needs no read at the banks.
+        let positions = Vec::from_iter(notes.iter().map(|note| note.position));
+        self.engine.network.complete_paths(&positions, &positions).await?;
         self.apply_input(Input::Open(notes)).await
     }
 }
