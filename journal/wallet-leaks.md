@@ -58,6 +58,24 @@ Such a payment takes 2.25 s longer on average, however many notes it needs. The 
 With 100,000 accounts in a cohort that each get one deposit a month, a filter of six hours has a false positive in 3% of the syncs, and one of a week in half (calculated). Those searches also cover the true ones.
 The test is `searches_for_deposits_at_the_banks_only_if_a_host_has_seen_one`, in which one host lies.
 
+## Measurements
+
+These are single runs on an AMD EPYC (Zen 5, AVX-512 IFMA) with 32 cores, at optimization level 1 and a load average of 200 to 380 from other builds. The times are only indicative.
+
+`measure_restore` restored 1,000 payments among 30,000 others in 22 s, with 158 requests and 21 MB. Each of its windows serves hundreds of the wallet's operations. **A history that spans months of a busy ledger needs a cover
+for each operation, which has not been measured, and will take far longer.**
+
+`whole-payments.toml` ran without faults at 60 payments/s, with about 1,200 payments. That is below the rate at which a wallet waits for a subtree, so it shows the cost of the private paths on a quiet ledger.
+The second run also has the lookup with which every sync now [looks for other copies](wallet-copies.md), and the two changes were not separated.
+
+| For each payment | Before | After |
+|---|--:|--:|
+| `bank/reads` | 3.9 | 9.3 |
+| `host/tile` | 2.5 | 1.6 |
+| `host/context` | 4.4 | 4.0 |
+| All requests | 20.7 | 24.5 |
+| CPU time of the workers | 21 ms | 39 ms |
+
 ## What remains
 
 **The ranges of a restore or an import.** A private read hides a row within the table that the banks scan. To hide which ranges a restore needs, they would have to scan the whole ledger for each of its operations,
