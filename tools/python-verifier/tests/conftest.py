@@ -36,6 +36,8 @@ class Outputs:
     replacement: Replacement
     # The wallet API's responses for the operations with a proof, indexed by sequence number.
     operations: dict[int, bytes]
+    # The console's page of the statement of customers 1 to 3.
+    statement: dict
 
     def get_bundle_path(self, name: str) -> Path:
         return self.network.directory / f"{name}.evidence"
@@ -88,6 +90,19 @@ def execute_order(network: Network, name: str, kind: str, targets: list[str], *o
     run_order_command(1, "checker", "show", order_id, "--wait=300")
     run_order_command(1, "checker", "download", order_id, "evidence", f"--output={network.directory / name}.evidence")
     return order_id
+
+
+def execute_statement(network: Network, account_ids: list[str], court_key: str) -> dict:
+    """Write the bundles `statement` and `court-statement`, and return the console's page of the statement."""
+    days = [time.strftime("%Y-%m-%d", time.localtime(time.time() + offset)) for offset in (-86_400, 86_400)]
+    options = [f"--first-day={days[0]}", f"--last-day={days[1]}", f"--court-key={court_key}"]
+    order_id = execute_order(network, "statement", "statement", account_ids, *options)
+    package, bundle = network.directory / "statement.sealed", network.directory / "court-statement.evidence"
+    command = ["order", "--credentials", network.get_credentials_path(1, "checker")]
+    network.run_command(*command, "download", order_id, "court_package", "--output", package)
+    key_options = ["--genesis", network.genesis_path, "--key", network.directory / "court.key"]
+    network.run_command("audit", "open", package, *key_options, "--output", bundle)
+    return network.run_command(*command, "result", order_id)
 
 
 def wait_until(condition) -> None:
@@ -155,12 +170,15 @@ def produce_outputs(network: Network) -> Outputs:
     court_key = network.run_command("audit", "court-key", "--key", network.directory / "court.key")["court_key"]
     commit_resolution(network, "court-key", "--court=Test Court", f"--court-key={court_key}")
     order_ids["identify"] = execute_order(network, "identify", "identify", account_ids[:2], f"--court-key={court_key}")
+    statement = execute_statement(network, account_ids[:3], court_key)
     replacement = replace_member(network)
     references = [references[0], replacement.payment["reference"]]
     order_ids["replaced"] = execute_order(network, "replaced", "reveal", references)
     for reference in references:
         network.run_wallet_command(1, "receipt", reference, "--output", network.directory / f"{reference}.receipt")
-    return Outputs(network, payments, rows, order_ids, replacement, fetch_operations(network, references[-1]))
+    return Outputs(
+        network, payments, rows, order_ids, replacement, fetch_operations(network, references[-1]), statement
+    )
 
 
 @pytest.fixture(scope="session")

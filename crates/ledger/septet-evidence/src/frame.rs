@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use std::io::{self, Read};
+use std::{fs::File, path::Path};
 
 pub(crate) const EVIDENCE_SIGNATURE: &Signature = b"septet-evidence-v1\n";
 /// A frame with the committee changes precedes the frames of version 1.
@@ -46,4 +47,12 @@ pub(crate) fn encode_frame(payload: &[u8]) -> Result<Vec<u8>> {
     let length = u32::try_from(payload.len()).context("a frame exceeds 4 GiB")?;
     ensure!(length <= MAX_FRAME_SIZE, "a frame has {length} bytes, limit is {MAX_FRAME_SIZE}");
     Ok([&length.to_le_bytes(), payload].concat())
+}
+
+/// Returns whether the file at `path` starts with any of `signatures`.
+pub fn has_signature(path: &Path, signatures: &[&[u8]]) -> Result<bool> {
+    let mut start = Vec::new();
+    let read_start = File::open(path).and_then(|file| file.take(64).read_to_end(&mut start));
+    read_start.with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(signatures.iter().any(|signature| start.starts_with(signature)))
 }

@@ -24,6 +24,7 @@ pub use account_text::{MIN_ACCOUNT_DIGITS, parse_account};
 pub use bundle::{BundleHeader, BundleReport, ChunkEvidence, open_bundle, verify_bundle};
 pub use chunk::is_target_of;
 pub use collector::{Collector, Event, Recipient};
+pub use frame::has_signature;
 pub use ledger_source::{
     LedgerSource, PrivateLedger, TargetError, fetch_key_state, fetch_month_keys, fetch_order_proof, fetch_resolutions,
     resolve_targets, update_committees,

@@ -3,7 +3,8 @@
 //! The order, its targets and the shares are encrypted to the recipient. Every record can be fetched again, so a
 //! damaged tail is dropped.
 
-use crate::frame::{LENGTH_SIZE, SEALED_SIGNATURE, check_signature, encode_frame, read_frame};
+use crate::SealedStatement;
+use crate::frame::{LENGTH_SIZE, SEALED_SIGNATURE, check_signature, encode_frame, has_signature, read_frame};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -68,8 +69,11 @@ fn decode_checked_key(payload: &[u8]) -> Option<RecordKey> {
     RecordKey::deserialize(&mut record).ok()
 }
 
-/// Checks the checksums of the sealed bundle at `path`, and returns the banks whose response to any chunk it lacks.
+/// Checks that the sealed bundle at `path` is whole, and returns the banks whose response to any chunk it lacks.
 pub fn check_sealed_bundle(path: &Path) -> Result<Vec<BankId>> {
+    if has_signature(path, &[SealedStatement::SIGNATURE])? {
+        return Ok(SealedStatement::from_bytes(&std::fs::read(path)?)?.list_silent_banks());
+    }
     let SealedBundle { file, index } = SealedBundle::open(path)?;
     let Index { locations, end_offset } = index.into_inner();
     ensure!(end_offset == file.metadata()?.len(), "{} is damaged at offset {end_offset}", path.display());

@@ -26,6 +26,7 @@ mod scale;
 mod sessions;
 mod shop;
 mod slow_connection;
+mod statements;
 mod terminal;
 mod timing;
 mod traffic;

@@ -15,6 +15,7 @@ pub(super) fn create_routes() -> Routes {
     Routes::new()
         .route("/orders/{order_id}/rows", get(get_result_rows))
         .route("/orders/{order_id}/totals", get(get_result_totals))
+        .route("/orders/{order_id}/statement", get(get_statement))
         .route("/orders/{order_id}/files/{file}", get(export_order_file))
 }
 
@@ -34,6 +35,15 @@ async fn get_result_totals(
 ) -> Result<Json<Page<CounterpartyTotal>>> {
     let result = caller.console.results.view_result(&caller.officer, order_id, "view_totals", &query)?;
     result.search_totals(&query, &caller.console.genesis.currency).map(Json)
+}
+
+async fn get_statement(
+    caller: Caller,
+    Path(order_id): Path<OrderId>,
+    Query(query): Query<PageQuery>,
+) -> Result<Json<StatementPage>> {
+    let result = caller.console.results.view_statement(&caller.officer, order_id, "view_result", &query)?;
+    result.search_rows(&query, &caller.console.genesis.currency).map(Json)
 }
 
 async fn export_order_file(caller: Caller, Path((order_id, file)): Path<(OrderId, OrderFile)>) -> Result<ExportedFile> {

@@ -305,6 +305,11 @@ impl ConsoleClient {
         self.get_json(&format!("orders/{order_id}/rows"), query).await
     }
 
+    /// Returns a page of the result of a statement order whose status is [`OrderStatus::Committed`].
+    pub async fn get_statement(&self, order_id: OrderId, query: &PageQuery) -> Result<StatementPage> {
+        self.get_json(&format!("orders/{order_id}/statement"), query).await
+    }
+
     /// Returns every row of a result, sorted by target.
     pub async fn get_all_result_rows(&self, order_id: OrderId) -> Result<Vec<ResultRow>> {
         let mut rows = Vec::new();

@@ -11,6 +11,7 @@ mod order;
 mod order_status;
 mod result;
 mod service_account;
+mod statement;
 
 pub use audit::*;
 pub use books::*;
@@ -24,6 +25,7 @@ pub use order_status::*;
 pub use result::*;
 use serde::{Deserialize, Serialize};
 pub use service_account::*;
+pub use statement::*;
 
 /// Number of items in a page, unless the query sets a limit.
 pub const DEFAULT_PAGE_SIZE: usize = 50;

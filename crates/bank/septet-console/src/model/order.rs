@@ -7,7 +7,7 @@ use septet_escrow::ResultPublicKey;
 use septet_ledger::{OrderKind, Recipients};
 use serde::{Deserialize, Serialize};
 
-use super::{OrderStatus, Page, RowSummary, define_text_enum};
+use super::{OrderStatus, Page, Period, RowSummary, define_text_enum};
 use crate::{
     ConsoleError,
     time::{DAY_MS, get_time_ms},
@@ -28,6 +28,7 @@ pub const ORDER_KINDS: &[OrderKind] = &[
     OrderKind::Unfreeze,
     OrderKind::Reveal,
     OrderKind::Identify,
+    OrderKind::Statement,
     OrderKind::Hold,
     OrderKind::LiftHold,
     OrderKind::Seize,
@@ -88,7 +89,9 @@ pub struct OrderRequest {
     /// Whether a freeze or a hold may name accounts that no bank has registered. Otherwise they count as mistyped.
     #[serde(default)]
     pub allow_unregistered: bool,
-    /// The banks that may read the result of a reveal or identify order.
+    /// The period of a statement order.
+    pub period: Option<Period>,
+    /// The banks that may read the result of a reveal, identify or statement order.
     #[serde(default)]
     pub recipient_banks: BTreeSet<BankId>,
     /// The court's key, if the court receives the result directly.
@@ -121,6 +124,7 @@ impl OrderRequest {
             exclude_invalid_rows: false,
             accept_ambiguities: false,
             allow_unregistered: true,
+            period: (kind == OrderKind::Statement).then(|| Period { start_ms: 0, end_ms: get_time_ms() + DAY_MS }),
             recipient_banks: BankId::ALL.into_iter().take(recipient_count).collect(),
             court_key: None,
             is_urgent: false,
@@ -132,10 +136,9 @@ impl OrderRequest {
 /// Returns whether orders of `kind` decrypt something for recipients.
 pub fn has_result(kind: OrderKind) -> bool {
     match kind {
-        OrderKind::Reveal | OrderKind::Identify => true,
+        OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement => true,
         OrderKind::Freeze
         | OrderKind::Unfreeze
-        | OrderKind::Statement
         | OrderKind::Balances
         | OrderKind::Hold
         | OrderKind::LiftHold
@@ -233,7 +236,9 @@ pub struct OrderRecord {
     pub excluded_row_count: usize,
     /// Why the proposer's target list does not match this bank's ledger, if it does not.
     pub target_error: Option<String>,
-    /// Who may read the result of a reveal or identify order.
+    /// The period of a statement order.
+    pub period: Option<Period>,
+    /// Who may read the result of a reveal, identify or statement order.
     pub recipients: Option<Recipients>,
     /// The freeze that an unfreeze lifts.
     pub lifts: Option<OrderId>,
@@ -334,6 +339,8 @@ pub struct CollectionProgress {
     pub decrypted_ms: Option<u64>,
     /// The state of each bank's shares.
     pub shares: [ShareStatus; septet_crypto::BANK_COUNT],
+    /// Why the order has no result, and never will.
+    pub failure: Option<String>,
 }
 
 /// An order with each bank's decision.

@@ -41,7 +41,10 @@ impl ObjectStorage for MemoryArchive {
         let select_bytes =
             |bytes: &Bytes| bytes.slice(bytes.len().min(range.start as usize)..bytes.len().min(range.end as usize));
         let (result, _guard) = (self.objects.lock().get(name).map(select_bytes), self.runtime.enter());
-        tokio::time::sleep(self.latency).map(|()| Ok(result.ok_or(io::ErrorKind::NotFound)?)).boxed()
+        // The archiver blocks within a task, whose cooperative budget would never be renewed.
+        tokio::task::unconstrained(tokio::time::sleep(self.latency))
+            .map(|()| Ok(result.ok_or(io::ErrorKind::NotFound)?))
+            .boxed()
     }
 
     fn list_objects(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -61,7 +64,13 @@ pub fn generate_element() -> FieldElement {
 impl MockLedger {
     pub fn new(banks: Vec<BankDirectory>) -> Self {
         let genesis = banks[0].genesis.clone();
-        let store = Store::open_on(Arc::new(MemoryDisk::default()), genesis.clone(), StoreOptions::default()).unwrap();
+        // Only blocks below a snapshot are archived.
+        let options = StoreOptions {
+            snapshot_interval_bytes: 256 << 10,
+            use_background_threads: false,
+            ..StoreOptions::default()
+        };
+        let store = Store::open_on(Arc::new(MemoryDisk::default()), genesis.clone(), options).unwrap();
         Self { banks, genesis, reader: store.get_reader(), store: Mutex::new(store) }
     }
 

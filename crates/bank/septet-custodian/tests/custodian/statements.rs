@@ -182,6 +182,7 @@ fn agrees_with_the_model_over_months_with_a_late_key() {
         // No order discloses these.
         model.commit_random_steps(7, 30);
 
+        assert!(network.ledger.archive_history(Duration::ZERO, 20_000) > 5);
         let mut kinds = BTreeSet::new();
         for (order_id, (_, _, months)) in orders.into_iter().zip(periods) {
             let (collected, evidence) = collect_statement(network, order_id).await;
@@ -229,7 +230,7 @@ fn names_the_cheating_bank_while_another_is_down_and_serves_a_court() {
         scope.recipients.court_key = Some(court_key.get_public_key());
         let (order_id, _) = commit_action(network, OrderAction::Statement(scope));
         let collect_for_court = async {
-            network.create_collector(7).collect_sealed_statement(&network.context, order_id, drop).await.unwrap().0
+            network.create_collector(7).collect_sealed_statement(&network.context, order_id, drop).await.unwrap()
         };
         let ((collected, evidence), sealed) = tokio::join!(collect_statement(network, order_id), collect_for_court);
 

@@ -153,6 +153,12 @@ impl SealedStatement {
         decode_file(bytes, Self::SIGNATURE)
     }
 
+    /// Returns the banks whose response to any chunk of balances or escrows is missing.
+    pub fn list_silent_banks(&self) -> Vec<BankId> {
+        let is_silent = |bank: &BankId| self.responses.iter().any(|responses| !responses.contains_key(bank));
+        BankId::ALL.into_iter().filter(is_silent).collect()
+    }
+
     /// Opens every response with `court_key`, and returns the bundle with each bank's verdicts on those responses.
     pub fn open(&self, committees: &CommitteeChain, court_key: &ResultSecretKey) -> Result<(StatementBundle, Summary)> {
         let mut bundle: StatementBundle = court_key.open_record(&self.bundle).ok().with_context(|| {

@@ -124,18 +124,17 @@ impl<L: LedgerSource> Collector<L> {
         context: &impl Environment,
         order_id: OrderId,
         on_evidence: impl Fn(BadShareEvidence) + Sync,
-    ) -> Result<(SealedStatement, Summary)> {
+    ) -> Result<SealedStatement> {
         let (attempt, mut groups) =
             self.collect_groups(context, order_id, (None, ShareRecipient::Court), &on_evidence).await?;
         let scope = attempt.order.get_statement_scope().context("the order is not a statement order")?;
         let court_key = scope.recipients.court_key.context("the order has no court key")?;
         let (trace, mut progress) = groups.remove(0);
-        let summary = progress.summarize(scope.accounts.len());
         let sealed_responses = progress.responses.split_off(&TraceChunkId::Balances(Month(0), 0));
         let responses = sealed_responses.into_values().map(|responses| responses.sealed).collect();
         let bundle = attempt.build_bundle(trace, progress);
         let bundle = run_on_pool(context, move || court_key.seal_record(&bundle, &mut rand::rng())).await;
-        Ok((SealedStatement { bundle, responses }, summary))
+        Ok(SealedStatement { bundle, responses })
     }
 
     /// Returns the balances that `accounts` had at the hold or balance order `order_id`, which must name them.

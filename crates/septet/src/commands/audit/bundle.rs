@@ -9,12 +9,12 @@ use septet_crypto::BankId;
 use septet_escrow::ResultSecretKey;
 use septet_evidence::format_time;
 use septet_evidence::{
-    BundleReport, Row, SealedStatement, Statement, StatementBundle, VerifiedOrder, VerifiedStatement, open_bundle,
-    verify_bundle,
+    BundleReport, Row, SealedStatement, Statement, StatementBundle, VerifiedOrder, VerifiedStatement, has_signature,
+    open_bundle, verify_bundle,
 };
 use septet_ledger::{CommitteeChain, Currency, Genesis};
 use std::fs::File;
-use std::io::{BufReader, Read, Seek, Write};
+use std::io::{BufReader, Seek, Write};
 use std::path::{Path, PathBuf};
 
 /// Creates `path`, readable by its owner only, if and when `write_content` succeeds.
@@ -27,14 +27,6 @@ pub(super) fn create_result_file<T>(path: &Path, write_content: impl FnOnce(&mut
     file.as_file().sync_all().with_context(describe_failure)?;
     file.persist_noclobber(path).with_context(describe_failure)?;
     Ok(result)
-}
-
-/// Returns whether the file at `path` starts with any of `signatures`.
-fn has_signature(path: &Path, signatures: &[&[u8]]) -> Result<bool> {
-    let mut start = Vec::new();
-    let read_start = File::open(path).and_then(|file| file.take(64).read_to_end(&mut start));
-    read_start.with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(signatures.iter().any(|signature| start.starts_with(signature)))
 }
 
 pub(super) fn create_evidence_error(path: &Path) -> CodedError {

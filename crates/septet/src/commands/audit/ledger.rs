@@ -154,7 +154,7 @@ fn print_report(store: &Store, genesis: &Genesis, moment: &MomentOptions, output
             "case": content.case,
             "document_hash": content.document_hash,
             "target_count": target_count,
-            "recipients": content.get_disclosure().map(|disclosure| &disclosure.recipients),
+            "recipients": content.get_recipients(),
             "proposer": content.proposer,
             "approving_banks": approving_banks,
             "cheating_banks": cheating_banks,

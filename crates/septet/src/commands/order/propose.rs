@@ -6,7 +6,9 @@ use anyhow::{Context as _, Result, ensure};
 use clap::Args;
 use septet_console::{
     ConsoleClient, ErrorCode,
-    model::{MAX_DOCUMENT_BYTES, ORDER_KINDS, OrderPreview, OrderRequest, OrderStatus, Overlap, RowReport, has_rows},
+    model::{
+        MAX_DOCUMENT_BYTES, ORDER_KINDS, OrderPreview, OrderRequest, OrderStatus, Overlap, Period, RowReport, has_rows,
+    },
     time::parse_time,
 };
 use septet_crypto::BankId;
@@ -21,8 +23,8 @@ pub struct ProposeOptions {
     /// What the order does
     #[arg(value_parser = create_enum_parser(ORDER_KINDS))]
     kind: OrderKind,
-    /// Payment references (reveal), accounts (freeze, identify, balances), the id of one freeze order (unfreeze), or
-    /// one debtor's account (hold, lift_hold, seize)
+    /// Payment references (reveal), accounts (freeze, identify, statement, balances), the id of one freeze order
+    /// (unfreeze), or one debtor's account (hold, lift_hold, seize)
     #[arg(required_unless_present = "targets_file", conflicts_with = "targets_file")]
     targets: Vec<String>,
     /// Read the targets from a text, CSV or XLSX file, or the rows of a hold, lift or seizure from CSV, XLSX or JSON
@@ -52,6 +54,12 @@ pub struct ProposeOptions {
     /// When approvals stop counting, within 90 days [default: 14 days after the deadline or now, whichever is later]
     #[arg(long, value_name = "TIME", value_parser = parse_time)]
     approval_deadline: Option<u64>,
+    /// The first day of a statement's period, such as 2027-01-01, in the local time zone
+    #[arg(long, value_name = "DATE", requires = "last_day", required_if_eq("kind", "statement"))]
+    first_day: Option<String>,
+    /// The last day of that period, which is included
+    #[arg(long, value_name = "DATE", requires = "first_day")]
+    last_day: Option<String>,
     /// The banks that may read the result, such as 1,2,3; at least three unless the court has a key
     #[arg(long, value_name = "BANKS", value_delimiter = ',')]
     recipients: Vec<BankId>,
@@ -106,6 +114,11 @@ impl ProposeOptions {
             allow_unregistered: self.allow_unregistered,
             is_urgent: self.terms.urgent,
             court_account: self.terms.court_account,
+            period: self
+                .first_day
+                .zip(self.last_day)
+                .map(|(first, last)| Period::from_days(&first, &last))
+                .transpose()?,
             recipient_banks: self.recipients.into_iter().collect(),
             court_key: self.court_key.map(|key| key.parse()).transpose().context("invalid --court-key")?,
         })

@@ -6,13 +6,14 @@ use anyhow::{Result, bail};
 use clap::Args;
 use septet_console::{
     ConsoleClient,
-    model::{CounterpartyTotal, OrderFile, Page, ResultRow},
+    model::{AccountRow, CounterpartyTotal, OrderFile, Page, ResultRow, StatementPage},
+    time::format_time_with_seconds,
 };
 use septet_crypto::OrderId;
-use septet_ledger::Currency;
+use septet_ledger::{Currency, OrderKind};
 
 use crate::{
-    commands::console_access::{PageOptions, format_page, save_download},
+    commands::console_access::{PageOptions, format_page, format_table, save_download},
     output::Output,
 };
 
@@ -44,6 +45,11 @@ impl ResultOptions {
             .await;
         }
         let currency = client.get_profile().await?.currency;
+        if client.get_order(self.order_id).await?.order.kind == OrderKind::Statement {
+            let page = client.get_statement(self.order_id, &self.page.into()).await?;
+            let rows = if self.totals { String::new() } else { format_statement_rows(&page, &currency) };
+            return output.print(&page, format_summaries(&page, &currency) + &rows);
+        }
         if self.totals {
             let page = client.get_result_totals(self.order_id, &self.page.into()).await?;
             return output.print(&page, format_totals(&page, &currency));
@@ -51,6 +57,35 @@ impl ResultOptions {
         let page = client.get_result_rows(self.order_id, &self.page.into()).await?;
         output.print(&page, format_rows(&page, &currency))
     }
+}
+
+fn format_summaries(page: &StatementPage, currency: &Currency) -> String {
+    let format_amount = |amount: Option<u128>| amount.map_or("unknown".into(), |amount| currency.format_amount(amount));
+    let rows = page.accounts.iter().map(|summary| {
+        let amounts =
+            [summary.opening_balance, Some(summary.credit_total), Some(summary.debit_total), summary.closing_balance];
+        let [opening, received, paid, closing] = amounts.map(format_amount);
+        [summary.account.to_string(), opening, received, paid, closing, summary.coverage.clone()]
+    });
+    let table = format_table(["ACCOUNT", "OPENING", "RECEIVED", "PAID", "CLOSING", "BALANCES"], rows);
+    let banks = Vec::from_iter(page.attesting_banks.iter().map(ToString::to_string)).join(", ");
+    format!("{}\n\nAttested as complete by banks {banks}.\n\n", table.trim_end())
+}
+
+fn format_statement_rows(page: &StatementPage, currency: &Currency) -> String {
+    let header = ["ACCOUNT", "TIME", "REFERENCE", "KIND", "COUNTERPARTY", "AMOUNT", "BALANCE"];
+    format_page(&page.rows, header, |AccountRow { account, row }| {
+        let counterparty = row.counterparty.map(|id| id.to_string()).or(row.bank.map(|bank| format!("bank {bank}")));
+        [
+            account.to_string(),
+            format_time_with_seconds(row.time_ms),
+            row.reference.to_string(),
+            row.kind.get_label().into(),
+            counterparty.unwrap_or_default(),
+            currency.format_amount(row.amount),
+            row.balance.map(|balance| currency.format_amount(balance)).unwrap_or_default(),
+        ]
+    })
 }
 
 fn format_totals(page: &Page<CounterpartyTotal>, currency: &Currency) -> String {

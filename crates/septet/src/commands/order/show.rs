@@ -77,6 +77,7 @@ pub fn format_detail(OrderDetail { order, banks, progress }: &OrderDetail) -> St
         ("Document", format_optional(order.document_name.as_ref())),
         ("Document SHA-256", order.document_hash.to_string()),
         ("Targets", order.target_count.to_string()),
+        ("Period", format_optional(order.period)),
         ("Excluded rows", format_optional(Some(order.excluded_row_count).filter(|&count| count > 0))),
         ("Target error", format_optional(order.target_error.as_ref())),
         ("Recipient banks", format_banks(recipients.iter().flat_map(|recipients| &recipients.banks))),
@@ -90,6 +91,7 @@ pub fn format_detail(OrderDetail { order, banks, progress }: &OrderDetail) -> St
         ("Ledger rejection", format_optional(order.ledger_rejection.as_ref())),
         (get_sequence_label(order.kind), format_optional(order.sequence)),
         ("Committed", format_optional(order.committed_ms.map(format_time_with_seconds))),
+        ("No result", format_optional(progress.as_ref().and_then(|progress| progress.failure.as_ref()))),
         ("Decrypted rows", format_optional(progress.as_ref().map(|progress| progress.row_count))),
     ]);
     let rows = banks.iter().map(|bank| {

@@ -6,8 +6,8 @@ use rusqlite::Connection;
 use septet_crypto::{DecodeError, Digest, OrderId, hash_value, parse_pasted_text};
 use septet_evidence::holds::{HoldList, ListedRow, list_order_rows};
 use septet_ledger::{
-    CaseReference, MAX_BALANCE_ACCOUNTS, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MIN_RECIPIENT_BANKS, Order,
-    OrderAction, OrderError, OrderKind, Recipients, TargetLabel,
+    CaseReference, MAX_BALANCE_ACCOUNTS, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MAX_STATEMENT_ACCOUNTS,
+    MIN_RECIPIENT_BANKS, Order, OrderAction, OrderError, OrderKind, Recipients, StatementScope, TargetLabel,
 };
 use septet_messages::console::{IntakeDetails, ListReport, Proposal, SignedProposal};
 use septet_table::RowLocation;
@@ -21,8 +21,8 @@ use crate::{
     ErrorCode, Result,
     error::require,
     model::{
-        HoldTerms, MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, OrderRow, Overlap, Page, RowReport,
-        RowSummary, RowTotals, TargetRow, has_result,
+        HoldTerms, MAX_DOCUMENT_BYTES, OrderPreview, OrderRecord, OrderRequest, OrderRow, Overlap, Page, Period,
+        RowReport, RowSummary, RowTotals, TargetRow, has_result,
     },
     service::{
         Officer, Permission,
@@ -31,7 +31,7 @@ use crate::{
         order_store::{OrderContent, compute_intake_hash, find_order, load_order, read_order},
         orders::{
             MAX_AMBIGUITY_BYTES, MAX_APPROVAL_PERIOD_DAYS, MAX_DESCRIBED_AMBIGUITIES, build_action,
-            check_approval_deadline, hash_document, normalize_proposal,
+            check_approval_deadline, hash_document, normalize_proposal, select_accounts,
         },
     },
     storage::query_rows,
@@ -185,6 +185,14 @@ fn check_request(request: &OrderRequest) -> Result<()> {
         InvalidInput,
         "name at least {MIN_RECIPIENT_BANKS} banks as recipients, or the court's key"
     );
+    match request.period {
+        None => require!(kind != OrderKind::Statement, InvalidInput, "a statement order needs a period"),
+        Some(Period { start_ms, end_ms }) => {
+            require!(kind == OrderKind::Statement, InvalidInput, "an order of kind {kind} takes no period");
+            require!(start_ms < end_ms, InvalidInput, "the period's end_ms is {end_ms}, expected more than {start_ms}");
+            require!(start_ms <= get_ledger_time_ms(), InvalidInput, "the period starts in the future");
+        }
+    }
     let has_recipients = !request.recipient_banks.is_empty() || request.court_key.is_some();
     require!(
         has_result(kind) || !has_recipients,
@@ -298,11 +306,7 @@ impl Intake {
                 let (action, list) = self.holds.read_rows(request).await?;
                 return Ok((action, TargetList::from_rows(list)));
             }
-            kind @ OrderKind::Statement => {
-                return Err(
-                    ErrorCode::InvalidInput.with_message(format_args!("the console takes no order of kind {kind}"))
-                );
-            }
+            OrderKind::Statement => MAX_STATEMENT_ACCOUNTS,
         };
         let mut targets = block_in_place(|| TargetList::read(request))?;
         let count = targets.labels.len();
@@ -314,6 +318,10 @@ impl Intake {
         );
         self.check_targets(request, &mut targets).await?;
         let recipients = Recipients { banks: request.recipient_banks.clone(), court_key: request.court_key };
+        if let Some(Period { start_ms, end_ms }) = request.period {
+            let accounts = select_accounts(&targets.labels).collect();
+            return Ok((OrderAction::Statement(StatementScope { accounts, start_ms, end_ms, recipients }), targets));
+        }
         Ok((build_action(request.kind, &targets.labels, &targets.resolved_targets, recipients), targets))
     }
 

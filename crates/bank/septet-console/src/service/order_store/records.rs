@@ -11,7 +11,7 @@ use tokio::task::block_in_place;
 use super::OrderStore;
 use crate::{
     ErrorCode, Result,
-    model::{OrderRecord, parse_text},
+    model::{OrderRecord, Period, parse_text},
     service::is_control_character,
     storage::RowExt as _,
     time::MAX_TIME_MS,
@@ -35,6 +35,10 @@ pub(crate) fn read_order(row: &Row<'_>) -> rusqlite::Result<OrderRecord> {
         target_count: row.get("target_count")?,
         excluded_row_count: row.get("excluded_row_count")?,
         target_error: row.get("target_error")?,
+        period: row
+            .get::<_, Option<u64>>("period_start_ms")?
+            .zip(row.get("period_end_ms")?)
+            .map(|(start_ms, end_ms)| Period { start_ms, end_ms }),
         recipients: row.decode_optional("recipients")?,
         lifts: row.parse_optional("lifts")?,
         lifted_by: row.parse_optional("lifted_by")?,
@@ -90,7 +94,7 @@ pub(crate) fn end_redundant_lifts(connection: &Connection, lift_id: OrderId) -> 
 impl OrderStore {
     /// Inserts the row of `order` unless it exists. `time_ms` stands for its times until a proposal supplies them.
     pub fn insert_order(&self, connection: &Connection, order_id: OrderId, order: &Order, time_ms: u64) -> Result<()> {
-        let recipients = order.get_disclosure().map(|disclosure| &disclosure.recipients);
+        let (recipients, period) = (order.get_recipients(), Period::from_order(order));
         let lifts = match &order.action {
             OrderAction::Unfreeze { freeze_order_id } => Some(freeze_order_id.to_string()),
             _ => None,
@@ -99,9 +103,11 @@ impl OrderStore {
             [&order.case.court, &order.case.case_number].map(|text| text.replace(is_control_character, "\u{fffd}"));
         let mut statement = connection.prepare_cached(
             "INSERT OR IGNORE INTO orders (order_id, kind, proposer, court, case_number, approval_deadline_ms,
-                 document_hash, target_count, recipients, lifts, is_recipient, search_text, served_ms, deadline_ms)
+                 document_hash, target_count, recipients, lifts, is_recipient, search_text, served_ms, deadline_ms,
+                 period_start_ms, period_end_ms)
              VALUES (:order_id, :kind, :proposer, :court, :case_number, :approval_deadline_ms,
-                 :document_hash, :target_count, :recipients, :lifts, :is_recipient, :search_text, :time_ms, :time_ms)",
+                 :document_hash, :target_count, :recipients, :lifts, :is_recipient, :search_text, :time_ms, :time_ms,
+                 :period_start_ms, :period_end_ms)",
         )?;
         statement.execute(named_params! {
             ":order_id": order_id.to_string(),
@@ -117,6 +123,8 @@ impl OrderStore {
             ":is_recipient": recipients.is_some_and(|recipients| recipients.banks.contains(&self.bank)),
             ":search_text": format!("{court} {case_number}").to_lowercase(),
             ":time_ms": time_ms,
+            ":period_start_ms": period.map(|period| period.start_ms),
+            ":period_end_ms": period.map(|period| period.end_ms),
         })?;
         Ok(())
     }

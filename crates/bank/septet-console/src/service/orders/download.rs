@@ -11,7 +11,7 @@ use std::{
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{BankId, MAX_FAULTY_BANKS, OrderId};
 use septet_evidence::{is_target_of, resolve_targets};
-use septet_ledger::{Committee, Order, OrderAction, OrderKind, TargetLabel, view::GetOrder};
+use septet_ledger::{Committee, Order, OrderAction, OrderKind, StatementScope, TargetLabel, view::GetOrder};
 use septet_link::{TransferProgress, find_first_success};
 use septet_messages::console::{ConsoleRequest, ConsoleResponse, SignedProposal};
 
@@ -299,7 +299,9 @@ impl Orders {
     async fn find_target_error(&self, order: &Order, labels: &[TargetLabel]) -> Result<Option<String>> {
         let kind = order.get_kind();
         let is_match = match &order.action {
-            OrderAction::Freeze { accounts } | OrderAction::Balances { accounts } => {
+            OrderAction::Freeze { accounts }
+            | OrderAction::Balances { accounts }
+            | OrderAction::Statement(StatementScope { accounts, .. }) => {
                 accounts.iter().copied().map(TargetLabel::Account).eq(labels.iter().copied())
             }
             OrderAction::Unfreeze { freeze_order_id } => {
@@ -309,7 +311,6 @@ impl Orders {
                 }
                 labels.is_empty()
             }
-            OrderAction::Statement(_) => false,
             OrderAction::Hold { .. } | OrderAction::LiftHold { .. } | OrderAction::Seize { .. } => {
                 list_row_targets(order) == labels
             }

@@ -77,7 +77,7 @@ impl Orders {
     /// Returns the ledger's rejection if its cause is temporary.
     async fn send_order(&self, order_id: OrderId, order: ApprovedOrder) -> Result<Option<Rejection>> {
         let (proposer, court) = (order.content.proposer, order.content.case.court.clone());
-        let court_key = order.content.get_disclosure().and_then(|disclosure| disclosure.recipients.court_key);
+        let court_key = order.content.get_recipients().and_then(|recipients| recipients.court_key);
         let request = EncodedRequest::new(&WorkerRequest::SubmitOperation(Box::new(Operation::Order(order))));
         let request = request.map_err(anyhow::Error::from)?;
         let accept_response = |response| match response {

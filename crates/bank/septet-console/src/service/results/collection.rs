@@ -7,12 +7,13 @@ use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, OrderId, QUORUM};
 use septet_escrow::BadShareEvidence;
 use septet_evidence::{BankSummary, Collector, Event, Recipient, Summary, check_sealed_bundle};
-use septet_ledger::BankAction;
+use septet_ledger::{BankAction, OrderKind};
+use septet_messages::validator::ValidatorClient;
 use tokio::task::block_in_place;
 
-use super::{ROWS_EXTENSION, Results, SHARES_EXTENSION, format_result_context, result_set::ResultSet};
+use super::{ROWS_EXTENSION, Results, SHARES_EXTENSION, result_set::ResultSet};
 use crate::{
-    ErrorCode, Result,
+    ConsoleError, ErrorCode, Result,
     error::require,
     model::{CollectionProgress, OrderRecord, OrderStatus, ShareStatus},
     service::order_store::load_order,
@@ -23,7 +24,7 @@ use crate::{
 /// The download of a court's package fails if no further target has five banks' shares within this time.
 const COURT_PROGRESS_TIMEOUT: Duration = Duration::from_secs(30);
 
-fn classify_shares(summary: &BankSummary) -> ShareStatus {
+pub(super) fn classify_shares(summary: &BankSummary) -> ShareStatus {
     match summary {
         BankSummary { bad_chunk_count: 1.., .. } => ShareStatus::Invalid,
         BankSummary { missing_chunk_count: 0, .. } => ShareStatus::Valid,
@@ -33,6 +34,31 @@ fn classify_shares(summary: &BankSummary) -> ShareStatus {
 }
 
 impl Results {
+    pub fn create_collector(&self, recipient: Recipient) -> Collector<ValidatorClient> {
+        Collector {
+            committees: self.directory.committees.clone(),
+            ledger: self.ledger.get_validator().clone(),
+            custodians: self.ledger.custodians.clone(),
+            recipient,
+        }
+    }
+
+    fn describe_silent_banks(&self, is_silent: impl Fn(BankId) -> bool) -> ConsoleError {
+        let banks = BankId::ALL.into_iter().filter(|&bank| is_silent(bank));
+        let names = banks.map(|bank| self.banks.get_bank_name(bank)).collect::<Vec<_>>().join(", ");
+        ErrorCode::Unavailable.with_message(format_args!(
+            "the package needs decryption shares from {QUORUM} banks, and the custodians of these banks do not \
+             answer: {names}; download it again later"
+        ))
+    }
+
+    pub(super) fn check_custodian_quorum(&self) -> Result<()> {
+        if self.ledger.custodians.iter().filter(|custodian| custodian.is_connected()).count() < QUORUM {
+            return Err(self.describe_silent_banks(|bank| !self.ledger.custodians[bank.to_index()].is_connected()));
+        }
+        Ok(())
+    }
+
     /// Collects the shares of `order` for `recipient` into the sealed bundle at `path`, resuming from its content.
     async fn collect_shares(
         &self,
@@ -43,28 +69,13 @@ impl Results {
     ) -> Result<Summary> {
         require!(order.target_error.is_none(), Unavailable, "the order's target list has not reached this bank yet");
         let labels = self.order_store.load_targets(order.order_id)?;
-        let collector = Collector {
-            committees: self.directory.committees.clone(),
-            ledger: self.ledger.get_validator().clone(),
-            custodians: self.ledger.custodians.clone(),
-            recipient,
-        };
+        let collector = self.create_collector(recipient);
         Ok(collector.collect(&self.tasks.context.child("collector"), order.order_id, &labels, path, on_event).await?)
     }
 
     /// Collects the shares for the court's key. An officer waits, so it fails while fewer than five custodians answer.
     pub(super) async fn collect_court_shares(&self, order: &OrderRecord, path: &Path) -> Result<()> {
-        let create_error = |is_silent: &dyn Fn(BankId) -> bool| {
-            let banks = BankId::ALL.into_iter().filter(|&bank| is_silent(bank));
-            let names = banks.map(|bank| self.banks.get_bank_name(bank)).collect::<Vec<_>>().join(", ");
-            ErrorCode::Unavailable.with_message(format_args!(
-                "the package needs decryption shares from {QUORUM} banks, and the custodians of these banks do not \
-                 answer: {names}; download it again later"
-            ))
-        };
-        if self.ledger.custodians.iter().filter(|custodian| custodian.is_connected()).count() < QUORUM {
-            return Err(create_error(&|bank| !self.ledger.custodians[bank.to_index()].is_connected()));
-        }
+        self.check_custodian_quorum()?;
         let summary = Mutex::new(None::<Summary>);
         let on_event = |event| match event {
             Event::Progress(update) => *summary.lock() = Some(update),
@@ -92,7 +103,7 @@ impl Results {
                 })?;
                 let missing_counts = summary.banks.map(|bank| bank.missing_chunk_count);
                 let min_missing_count = missing_counts.into_iter().min().unwrap_or(0);
-                Err(create_error(&|bank| missing_counts[bank.to_index()] > min_missing_count))
+                Err(self.describe_silent_banks(|bank| missing_counts[bank.to_index()] > min_missing_count))
             }
         }
     }
@@ -109,8 +120,15 @@ impl Results {
                 .records
                 .write(|connection| Ok(connection.execute(sql, [order_id.to_string()]).map(drop)?));
         }
-        let mut progress =
-            CollectionProgress { row_count: 0, decrypted_ms: None, shares: [ShareStatus::Missing; BANK_COUNT] };
+        if order.kind == OrderKind::Statement {
+            return self.collect_statement(order_id).await;
+        }
+        let mut progress = CollectionProgress {
+            row_count: 0,
+            decrypted_ms: None,
+            shares: [ShareStatus::Missing; BANK_COUNT],
+            failure: None,
+        };
         let (mut chunks, mut result, mut blame_error) = (BTreeMap::new(), None, None);
         let on_event = |event| {
             match event {
@@ -139,19 +157,18 @@ impl Results {
         blame_error.map_or(Ok(()), Err)?;
         self.store_result(
             order_id,
-            &*result.ok_or_else(|| anyhow::anyhow!("the collector returned too few rows"))?,
+            &result.ok_or_else(|| anyhow::anyhow!("the collector returned too few rows"))?.rows,
             &progress,
         )
     }
 
-    fn store_result(&self, order_id: OrderId, result: &ResultSet, progress: &CollectionProgress) -> Result<()> {
-        block_in_place(|| {
-            let sealed_rows = self.storage.key.seal_value(&format_result_context(order_id), &result.rows)?;
-            septet_config::files::write_private_file(
-                &self.storage.get_result_path(order_id, ROWS_EXTENSION),
-                &sealed_rows,
-            )
-        })?;
+    pub(super) fn store_result(
+        &self,
+        order_id: OrderId,
+        rows: &impl borsh::BorshSerialize,
+        progress: &CollectionProgress,
+    ) -> Result<()> {
+        self.write_result_file(order_id, ROWS_EXTENSION, rows)?;
         let values = (serde_json::json!(progress).to_string(), order_id.to_string());
         self.storage.records.write(|connection| {
             Ok(connection.execute("UPDATE orders SET final_progress = ? WHERE order_id = ?", values)?)
@@ -196,7 +213,7 @@ impl Results {
             .with_message("the stored result was damaged, so its shares are being collected again"))
     }
 
-    fn submit_blame(self: &Arc<Self>, order_id: OrderId, evidence: Box<BadShareEvidence>) -> Result<()> {
+    pub fn submit_blame(self: &Arc<Self>, order_id: OrderId, evidence: Box<BadShareEvidence>) -> Result<()> {
         tracing::warn!(bank = %evidence.get_header().bank, %order_id, "a bank sent bad decryption shares");
         let operation_id = self
             .storage

@@ -3,8 +3,8 @@
 use std::{fs::File, io, sync::Arc};
 
 use septet_crypto::{BankId, OrderId};
-use septet_evidence::{check_sealed_bundle, open_bundle};
-use septet_ledger::view::GetOrder;
+use septet_evidence::{Statement, check_sealed_bundle, open_bundle};
+use septet_ledger::{OrderKind, view::GetOrder};
 use septet_table::{Cell, write_csv, write_xlsx};
 use tokio::task::block_in_place;
 
@@ -99,13 +99,27 @@ impl Results {
     }
 
     fn export_rows(self: &Arc<Self>, order: &OrderRecord, file: OrderFile) -> Result<Vec<u8>> {
+        let write_table = |header, rows: &mut dyn Iterator<Item = Vec<Cell>>| {
+            Ok(block_in_place(|| {
+                if file == OrderFile::Xlsx { write_xlsx(header, rows) } else { write_csv(header, rows) }
+            })?)
+        };
+        let currency = &self.genesis.currency;
+        if order.kind == OrderKind::Statement {
+            return write_table(
+                Statement::COLUMN_NAMES,
+                &mut self.load_statement(order)?.statement.list_cells(currency),
+            );
+        }
         let result = self.load_result(order)?;
         let header = result.rows.first().map(ResultRow::list_column_names).unwrap_or_default();
-        let rows = result.rows.iter().map(|row| row.to_cells(&self.genesis.currency));
-        Ok(block_in_place(|| if file == OrderFile::Xlsx { write_xlsx(header, rows) } else { write_csv(header, rows) })?)
+        write_table(header, &mut result.rows.iter().map(|row| row.to_cells(currency)))
     }
 
     fn export_evidence(self: &Arc<Self>, order: &OrderRecord) -> Result<WriteContent> {
+        if order.kind == OrderKind::Statement {
+            return self.load_statement_bundle(order).map(wrap_bytes);
+        }
         check_collected(order)?;
         let (committees, result_key) = (self.directory.committees.clone(), self.directory.secrets.read_result_key()?);
         let path = self.storage.get_result_path(order.order_id, SHARES_EXTENSION);
@@ -119,13 +133,17 @@ impl Results {
     /// Each download collects anew, because only the court can tell whether it needs the shares of further banks.
     /// It also returns the banks that have not answered every chunk.
     async fn export_court_package(
-        &self,
+        self: &Arc<Self>,
         officer: &Officer,
         order: &OrderRecord,
     ) -> Result<(WriteContent, Vec<BankId>)> {
         officer.check_permission(Permission::ViewResults)?;
         require!(order.get_court_key().is_some(), NotFound, "the order names no court key");
         require!(order.sequence.is_some(), Conflict, "the order is not committed");
+        if order.kind == OrderKind::Statement {
+            let (package, silent_banks) = self.collect_court_statement(order.order_id).await?;
+            return Ok((wrap_bytes(package), silent_banks));
+        }
         let directory = self.storage.create_temporary_directory()?;
         let path = directory.path().join(SHARES_EXTENSION);
         self.collect_court_shares(order, &path).await?;

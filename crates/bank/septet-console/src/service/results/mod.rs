@@ -1,20 +1,22 @@
-//! The results of reveal and identify orders: encrypted on disk, and decrypted only in a bounded cache.
+//! The results of reveal, identify and statement orders: encrypted on disk, and decrypted only in a bounded cache.
 
 mod collection;
 mod files;
 mod result_set;
 mod selection;
+mod statements;
 
 use std::{
     collections::{HashMap, VecDeque},
     sync::Arc,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use futures::FutureExt as _;
 use parking_lot::Mutex;
 use septet_config::BankDirectory;
 use septet_crypto::{BankId, OrderId};
-use septet_ledger::Genesis;
+use septet_ledger::{Genesis, OrderKind};
 use tokio::task::block_in_place;
 
 use self::selection::SelectionStore;
@@ -157,14 +159,26 @@ impl Results {
         if let Some(result) = self.get_cached(order.order_id) {
             return Ok(result);
         }
+        require!(order.kind != OrderKind::Statement, NotFound, "the result of a statement order is its statement");
         check_collected(order)?;
-        let rows = block_in_place(|| {
-            let sealed_rows =
-                septet_config::files::read_file(&self.storage.get_result_path(order.order_id, ROWS_EXTENSION))?;
-            self.storage.key.open_value(&format_result_context(order.order_id), &sealed_rows)
-        });
-        let rows = rows.or_else(|error| self.collect_damaged_result(order.order_id, &error))?;
+        let rows = self.read_result_file(order.order_id, ROWS_EXTENSION)?;
         Ok(self.insert_cached(order.order_id, ResultSet::new(rows)))
+    }
+
+    fn write_result_file(&self, order_id: OrderId, extension: &str, value: &impl BorshSerialize) -> Result<()> {
+        Ok(block_in_place(|| {
+            let sealed_value = self.storage.key.seal_value(&format_result_context(order_id), value)?;
+            septet_config::files::write_private_file(&self.storage.get_result_path(order_id, extension), &sealed_value)
+        })?)
+    }
+
+    /// Reads the output of [`Self::write_result_file`]. If it is damaged, the result is collected again.
+    fn read_result_file<T: BorshDeserialize>(self: &Arc<Self>, order_id: OrderId, extension: &str) -> Result<T> {
+        let value = block_in_place(|| {
+            let sealed_value = septet_config::files::read_file(&self.storage.get_result_path(order_id, extension))?;
+            self.storage.key.open_value(&format_result_context(order_id), &sealed_value)
+        });
+        value.or_else(|error| self.collect_damaged_result(order_id, &error))
     }
 }
 

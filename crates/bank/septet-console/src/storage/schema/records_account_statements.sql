@@ -1,1 +1,3 @@
--- The tables of disclosures by account and period.
+-- The period of a statement order.
+ALTER TABLE orders ADD COLUMN period_start_ms INTEGER;
+ALTER TABLE orders ADD COLUMN period_end_ms INTEGER;

@@ -50,8 +50,8 @@ pub fn render_kind_selection(session: &Session) -> Markup {
     let content = html! {
         p.lead { "What does the court order?" }
         .columns {
-            @for kind in [OrderKind::Reveal, OrderKind::Identify, OrderKind::Freeze, OrderKind::Unfreeze,
-                OrderKind::Hold, OrderKind::LiftHold, OrderKind::Seize, OrderKind::Balances] {
+            @for kind in [OrderKind::Statement, OrderKind::Reveal, OrderKind::Identify, OrderKind::Freeze,
+                OrderKind::Unfreeze, OrderKind::Hold, OrderKind::LiftHold, OrderKind::Seize, OrderKind::Balances] {
                 @let (title, effect) = describe_kind(kind);
                 a.card.tile href={ @if kind == OrderKind::Unfreeze { "/freezes" } @else { "?kind=" (kind) } } {
                     strong { (title) } small { (effect) }
@@ -145,6 +145,14 @@ fn render_target_inputs(intake: &Intake, kind: OrderKind) -> Markup {
     }
 }
 
+fn render_period_inputs(fields: &Fields) -> Markup {
+    let hint = format!("The whole day is included. Time zone: {}.", get_time_zone_name());
+    html! { .columns {
+        (fields.create_input("first_day", "First day").with_type("date").with_hint(&hint))
+        (fields.create_input("last_day", "Last day").with_type("date").with_hint(&hint))
+    } }
+}
+
 fn render_recipient_inputs(session: &Session, fields: &Fields) -> Markup {
     html! {
         fieldset { legend { "Banks that may read the result" }
@@ -185,6 +193,7 @@ fn render_order_inputs(session: &Session, intake: &Intake) -> Result<Markup> {
         } @else {
             section.card { h2 { "Targets" } (render_target_inputs(intake, kind)) }
         }
+        @if kind == OrderKind::Statement { section.card { h2 { "Period" } (render_period_inputs(fields)) } }
         @if has_result(kind) { section.card { h2 { "Recipients" } (render_recipient_inputs(session, fields)) } }
     })
 }

@@ -98,6 +98,12 @@ async fn start_intake(Extension(store): Store, session: Session) -> Result<Respo
             copy_case(&session, &mut intake, parameters.parse_field("source")?)?;
             intake.fields.set_text("targets", parameters.get_text("source"));
         }
+        Ok(OrderKind::Identify) if parameters.is_checked("statement") => {
+            let (order_id, query) = (parameters.parse_field("statement")?, Default::default());
+            let result = session.console.results.view_statement(&session.officer, order_id, "copy_accounts", &query)?;
+            copy_case(&session, &mut intake, order_id)?;
+            intake.fields.set_text("targets", format_accounts(result.list_counterparties().collect()));
+        }
         Ok(OrderKind::Freeze) if parameters.is_checked("customer") => {
             let account =
                 session.console.customers.get_customer(&session.officer, parameters.parse_field("customer")?)?;

@@ -87,8 +87,9 @@ fn render_proposal(session: &Session, intake: &Intake, proposal: &Proposal) -> R
             @if order.get_kind() == OrderKind::Unfreeze {
                 dt { "Freeze to lift" } dd { (render_lifted_freeze(session, &intake.fields)?) }
             }
-            @if let Some(disclosure) = order.get_disclosure() {
-                dt { "Result for" } dd { (render_recipients(&session.console, &disclosure.recipients, None)) }
+            @if let Some(period) = crate::model::Period::from_order(order) { dt { "Period" } dd { (period) } }
+            @if let Some(recipients) = order.get_recipients() {
+                dt { "Result for" } dd { (render_recipients(&session.console, recipients, None)) }
             }
         }
     })

@@ -2,13 +2,14 @@
 
 use axum::extract::{FromRequest as _, Multipart, Request};
 use septet_escrow::ResultPublicKey;
+use septet_ledger::OrderKind;
 
 use super::store::{Intake, IntakeStore, UploadedFile};
 use crate::{
     ErrorCode, Result,
     error::require,
     http::check_upload_size,
-    model::{BatchRequest, OrderRequest, has_rows},
+    model::{BatchRequest, OrderRequest, Period, has_rows},
     time::parse_time,
     web::{
         form::to_field_error,
@@ -98,6 +99,9 @@ pub fn build_request(intake: &Intake) -> Result<OrderRequest> {
         exclude_invalid_rows: false,
         accept_ambiguities: false,
         allow_unregistered: fields.is_checked("allow_unregistered"),
+        period: (intake.get_kind()? == OrderKind::Statement)
+            .then(|| Period::from_days(fields.get_text("first_day"), fields.get_text("last_day")))
+            .transpose()?,
         recipient_banks: fields.parse_all("recipient")?,
         court_key: parse_court_key(fields.get_text("court_key"))?,
         is_urgent: fields.is_checked("is_urgent"),

@@ -122,11 +122,12 @@ pub fn render_blames(detail: &OrderDetail) -> Markup {
 
 fn render_outcome_links(session: &Session, OrderDetail { order, progress, .. }: &OrderDetail) -> Markup {
     let can_view_result = session.officer.has_permission(Permission::ViewResults);
+    let result_page = if order.kind == OrderKind::Statement { "statement" } else { "result" };
     let has_court_key = order.get_court_key().is_some();
     html! {
         .actions {
             @if can_view_result && progress.as_ref().is_some_and(|progress| progress.decrypted_ms.is_some()) {
-                a.button.primary href={ "/orders/" (order.order_id) "/result" } { "Open the result" }
+                a.button.primary href={ "/orders/" (order.order_id) "/" (result_page) } { "Open the result" }
             }
             @if has_rows(order.kind) {
                 a.button.primary href={ "/orders/" (order.order_id) "/outcomes" } { "Open the rows" }
@@ -155,8 +156,12 @@ fn render_status_card(session: &Session, detail: &OrderDetail) -> Markup {
     let row_count = detail.progress.as_ref().map_or(0, |progress| progress.row_count);
     html! {
         section.card {
-            p.status { (render_status(session, order)) span { (describe_status(session, order)) } }
-            @if order.status == OrderStatus::Collecting { p {
+            @if let Some(failure) = detail.progress.as_ref().and_then(|progress| progress.failure.as_ref()) {
+                p.notice.error { strong { "The order has no result. " } (capitalize(failure)) "." }
+            } @else {
+                p.status { (render_status(session, order)) span { (describe_status(session, order)) } }
+            }
+            @if order.status == OrderStatus::Collecting && order.kind != OrderKind::Statement { p {
                 progress value=(row_count) max=(order.target_count) aria-label="Decrypted rows" {}
                 (group_digits(row_count)) " of " (format_count(order.target_count, "row")) " decrypted"
             } }
@@ -237,6 +242,7 @@ pub fn render_particulars(session: &Session, order: &OrderRecord) -> Markup {
                     (render_excluded_rows(order))
                 }
             }
+            @if let Some(period) = order.period { dt { "Period" } dd { (period) } }
             @if let Some(recipients) = &order.recipients {
                 dt { "Result for" } dd { (render_recipients(&session.console, recipients, order.committed_ms)) }
             }

@@ -32,7 +32,7 @@ pub fn describe_scope(kind: OrderKind, target_count: usize) -> String {
         OrderKind::Unfreeze => "Lift",
         OrderKind::Reveal => "Reveal",
         OrderKind::Identify => "Identify",
-        OrderKind::Statement => "Statement",
+        OrderKind::Statement => "Disclose the payments of",
         OrderKind::Balances => "Disclose the balances of",
         OrderKind::Hold => "Hold",
         OrderKind::LiftHold => "Lift",

@@ -3,6 +3,7 @@
 mod flow_diagram;
 pub(super) mod report;
 pub(super) mod selection;
+mod statement;
 mod tables;
 
 use axum::routing::{get, post};
@@ -31,6 +32,7 @@ use crate::{
 pub(super) fn create_routes() -> Routes {
     Routes::new()
         .route("/orders/{order_id}/result", get(show_rows))
+        .route("/orders/{order_id}/statement", get(statement::show_statement))
         .route("/orders/{order_id}/totals", get(show_totals))
         .route("/orders/{order_id}/flows", get(show_flows))
         .route("/orders/{order_id}/selection", post(selection::update_selection))
@@ -58,16 +60,19 @@ fn render_statistics(session: &Session, result: &ResultSet) -> Markup {
     }
 }
 
-fn render_result_page(session: &Session, detail: &OrderDetail, result: &ResultSet, body: Markup) -> Markup {
-    let order = &detail.order;
-    let actions = html! {
+fn render_result_actions(order: &OrderRecord) -> Markup {
+    html! {
         a.button href=(format_file_path(order, OrderFile::Csv)) { "CSV" }
         a.button href=(format_file_path(order, OrderFile::Xlsx)) { "XLSX" }
         @if order.status == OrderStatus::Committed {
             a.button href="report" { "Report for the court" }
             a.button.primary href=(format_file_path(order, OrderFile::Evidence)) { "Evidence bundle" }
         }
-    };
+    }
+}
+
+fn render_result_page(session: &Session, detail: &OrderDetail, result: &ResultSet, body: Markup) -> Markup {
+    let order = &detail.order;
     let tabs = [("result", "Payments"), ("totals", "Totals by account"), ("flows", "Flows")];
     let content = html! {
         p.lead {
@@ -83,7 +88,7 @@ fn render_result_page(session: &Session, detail: &OrderDetail, result: &ResultSe
         }
         (body)
     };
-    render_page(session, "Result", actions, content)
+    render_page(session, "Result", render_result_actions(order), content)
 }
 
 /// Renders the table of `render_table`, with checkboxes if the officer can enter a follow-up order.

@@ -54,6 +54,9 @@ pub fn render_excerpt<T>(
 }
 
 fn render_result(session: &Session, order: &OrderRecord, query: &PageQuery) -> Result<Markup> {
+    if order.kind == OrderKind::Statement {
+        return super::statement::render_report_section(session, order, query);
+    }
     let result = session.console.results.view_result(&session.officer, order.order_id, "view_report", query)?;
     let table = ResultTable { console: &session.console, account_style: AccountStyle::Complete };
     let (rows, totals) = (query.select_page(&result.rows), result.get_totals());
