@@ -27,6 +27,7 @@ PERMITTED_REQUESTS = {
         *(f"GET {ORDER}/{path}" for path in ["result", "totals", "flows", "files/csv", "files/xlsx", "files/evidence"]),
         *(f"GET {path}" for path in ["/customers", f"/customers/{UNKNOWN_ID}", "/payouts", "/transfer-requests"]),
         *(f"GET {path}" for path in ["/customers/unidentified", "/payouts/open", "/transfer-requests/1/reject"]),
+        f"GET {ORDER}/statement",
         "POST /payouts/open/P1-00000000",
         "POST /transfer-requests/1/reject",
         "GET /orders/selection",

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The times of the payments that a statement discloses, in Unix milliseconds.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Period {
     /// The first time of the period.
@@ -58,7 +58,7 @@ impl fmt::Display for Period {
 }
 
 /// The balances and the totals of one account of a statement. Amounts are in minor units.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct AccountSummary {
     /// The account.
     pub account: AccountId,
@@ -99,7 +99,7 @@ impl AccountSummary {
 }
 
 /// A row of a statement, with its account.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct AccountRow {
     /// The account whose statement has the row.
     pub account: AccountId,
@@ -108,7 +108,7 @@ pub struct AccountRow {
 }
 
 /// A page of a statement.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct StatementPage {
     /// Every account of the order.
     pub accounts: Vec<AccountSummary>,

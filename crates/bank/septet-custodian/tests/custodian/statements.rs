@@ -446,3 +446,27 @@ fn measure_30_accounts_over_24_months() {
         assert!(payment_count >= 50_000 && evidence.len() == 1);
     });
 }
+
+#[test]
+#[ignore = "a measurement for journal/statements.md"]
+fn measure_2700_balances_over_24_months() {
+    run_test(async |network| {
+        let mut model = start_model(network, 2_700, 6).await;
+        model.commit_random_steps(2_700, 15_000);
+        for month in 1..24 {
+            advance_time(network, compute_month_start_ms(Month(month)) + DAY_MS).await;
+            model.commit_random_steps(2_700, 500);
+        }
+        network.stop_custodians([2]).await;
+        let (start, accounts) = (Instant::now(), BTreeSet::from_iter(model.account_ids.clone()));
+        let (order_id, _) = commit_action(network, OrderAction::Balances { accounts: accounts.clone() });
+        let balances = network.create_collector(1).collect_balances(&network.context, order_id, &accounts, drop).await;
+        println!("{} balances: {:?}", accounts.len(), start.elapsed());
+        for (account, sum) in balances.unwrap().sums {
+            assert_eq!(
+                sum.0,
+                model.list_last_operations(account, |_| true).iter().map(|last| last.balance).sum::<u64>()
+            );
+        }
+    });
+}

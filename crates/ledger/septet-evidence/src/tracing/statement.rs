@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 /// What a row of a statement records.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum StatementRowKind {
     /// A payment from the counterparty, which is the account itself in a transfer between its subaccounts.
@@ -56,7 +56,7 @@ impl StatementRowKind {
 }
 
 /// One movement of money.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct StatementRow {
     /// The kind.
     pub kind: StatementRowKind,
@@ -233,8 +233,9 @@ impl Statement {
 
     /// What no statement contains, for its reader.
     pub const LIMITS: &[&str] = &[
-        "An incoming payment, deposit or seizure's proceeds is missing until the account's wallet has absorbed it. The \
-         statement has those absorbed before the order and by the end of the month after the period.",
+        "An incoming payment, a deposit or the proceeds of a seizure are missing from the rows and the balances until the \
+         account's wallet has absorbed them, which it may put off until it pays. The statement has those that were absorbed \
+         before the order and by the end of the month after the period.",
         "Payments that the account made with a wallet of version 0.3.0 or earlier are missing, as is the money that such \
          a wallet has spent or still holds.",
         "Money that was received before the period and absorbed within it appears as earlier funds or in the opening \
