@@ -126,7 +126,8 @@ def test_responses_match_openapi_document(network: Network) -> None:
         if "get" not in methods or any(parameter["required"] for parameter in methods["get"]["parameters"]):
             continue
         if content := methods["get"]["responses"]["200"]["content"].get("application/json"):
-            response = fetch_json("auditor" if path.endswith("/officers") else "maker", path)
+            query = f"?account={network.get_account_id(WALLET)}" if path.endswith("/holds") else ""
+            response = fetch_json("auditor" if path.endswith("/officers") else "maker", path + query)
             validate(response, content["schema"] | {"components": document["components"]})
             checked_paths.append(path)
     assert {"/api/v1/positions", "/api/v1/events", "/api/v1/orders"} <= set(checked_paths)
