@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context as _, anyhow};
 use borsh::BorshDeserialize;
 use parking_lot::{FairMutex, Mutex};
-use rusqlite::{Connection, Params, Row, types::FromSqlError};
+use rusqlite::{Connection, Params, Row, config::DbConfig, types::FromSqlError};
 use septet_crypto::BankId;
 use septet_link::add_disk_context;
 use tokio::task::block_in_place;
@@ -141,6 +141,16 @@ pub(crate) fn query_rows<T>(
     read_row: impl FnMut(&Row<'_>) -> rusqlite::Result<T>,
 ) -> Result<Vec<T>> {
     Ok(connection.prepare_cached(sql)?.query_map(parameters, read_row)?.collect::<rusqlite::Result<_>>()?)
+}
+
+/// Runs `work`, whose statements keep their first plans.
+///
+/// SQLite otherwise compiles a cached statement again for each new value of a parameter that could select a better index.
+pub(crate) fn keep_query_plans<T>(connection: &Connection, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, true)?;
+    let result = work();
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_QPSG, false)?;
+    result
 }
 
 /// Reads the columns whose types SQLite does not know.

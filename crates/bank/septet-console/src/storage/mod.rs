@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 pub use backup::{BackupManifest, create_backup, restore_backup};
-pub(crate) use database::{Database, RowExt, query_rows};
+pub(crate) use database::{Database, RowExt, keep_query_plans, query_rows};
 pub(crate) use key_rotation::install_result_key;
 pub(crate) use search::Search;
 use septet_config::{BankDirectory, files};

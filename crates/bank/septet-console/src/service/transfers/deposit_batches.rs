@@ -26,7 +26,7 @@ use crate::{
         TransferKind, TransferRequest,
     },
     service::{Officer, Permission},
-    storage::{RowExt as _, query_rows},
+    storage::{RowExt as _, keep_query_plans, query_rows},
     time::format_time,
 };
 
@@ -130,7 +130,7 @@ impl Transfers {
         requests: &[DepositRequest],
         available_amount: u128,
     ) -> Result<Vec<CheckedRow>> {
-        let rows = self.check_rows(connection, requests)?;
+        let rows = keep_query_plans(connection, || self.check_rows(connection, requests))?;
         let new_rows = rows.iter().filter(|row| row.earlier_id.is_none());
         self.check_available_issuance(new_rows.map(|row| u128::from(row.transfer.amount)).sum(), available_amount)?;
         Ok(rows)
@@ -232,7 +232,7 @@ impl Transfers {
                 let sql = "SELECT * FROM deposit_states WHERE operation_id = ? AND sequence NOTNULL";
                 Ok((row, operation_id, query_rows(connection, sql, [operation_id.to_string()], read_deposit)?.pop()))
             };
-            rows.into_iter().map(read_state).collect::<Result<Vec<_>>>()
+            keep_query_plans(connection, || rows.into_iter().map(read_state).collect::<Result<Vec<_>>>())
         })?;
         let complete_row = async |(row, operation_id, record): (CheckedRow, Digest, Option<DepositRecord>)| {
             let is_repeat = row.earlier_id.is_some();
