@@ -42,13 +42,13 @@ cache serves every read. The load average was about 200.
 
 | Keys | Runs | Open | Memory | Descriptors | Lookup of an absent key |
 |--:|--:|--:|--:|--:|--:|
-| 1.1 billion, all with filters | 64 | 2.4 s | 1.7 GB of filters | 64 | 0.6 us |
+| 1.1 billion, all with filters | 64 | 0.7 s | 2.8 GB, of which 1.7 are filters and first keys | 64 | 0.2 us |
 | 11 billion | 1,024 | 0.03 s | 1 MB | 0 | 6.5 us |
 | 2.5 trillion | 65,536 | 1.0 s | 36 MB | 0 | 11 us |
 
-The low levels come on top: up to 2 billion keys with 3.1 GB of filters, which take about 4.5 s to load at the rate of the first row. Before, the first keys alone took
-0.8 GB at 11 billion keys and 200 GB at 2.5 trillion, and the filters up to 12 GB, because a payment now has four keys. The first row's process grew by 3.5 GB, not 1.7:
-Borsh grows a vector step by step, and the allocator kept the copies. A filter is now allocated once.
+The low levels come on top: up to 2 billion keys with 3.1 GB of filters, which take about 1.3 s to load at the rate of the first row. Before, the first keys alone took
+0.8 GB at 11 billion keys and 200 GB at 2.5 trillion, and the filters up to 12 GB, because a payment now has four keys. The first row took 2.4 s and 3.5 GB while
+Borsh grew each filter step by step. A filter is now allocated once. The remaining excess is probably the read buffers of 32 threads, which the allocator keeps.
 
 **The target of equal latency is missed, and cannot be met with twice the memory.** 3.4 GB are 2.5 bits for each of 11 billion keys, and such a filter lets 30% of the lookups through.
 A lookup beyond 2 billion keys therefore reads a page. That cost then stays constant up to 34 billion keys, and doubles once.
