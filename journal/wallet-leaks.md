@@ -76,6 +76,9 @@ The second run also has the lookup with which every sync now [looks for other co
 | All requests | 20.7 | 24.5 |
 | CPU time of the workers | 21 ms | 39 ms |
 
+Two runs at 300/s ended without a report on that machine, as did one of the earlier wallet. The gain of the single tile and of the filter on a busy ledger is therefore unmeasured, and no test asserts the wait for a subtree.
+The observer's nine seeded leaks were detected only in synthetic logs, and it has not run on this wallet.
+
 ## What remains
 
 **The ranges of a restore or an import.** A private read hides a row within the table that the banks scan. To hide which ranges a restore needs, they would have to scan the whole ledger for each of its operations,
