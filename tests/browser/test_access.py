@@ -18,6 +18,7 @@ PERMITTED_REQUESTS = {
     "maker checker auditor": [
         "GET /orders",
         "GET /freezes",
+        "GET /books",
         f"GET {ORDER}",
         f"GET {ORDER}/targets",
         f"GET {ORDER}/report",
@@ -28,6 +29,8 @@ PERMITTED_REQUESTS = {
         *(f"GET {path}" for path in ["/customers", f"/customers/{UNKNOWN_ID}", "/payouts", "/transfer-requests"]),
         *(f"GET {path}" for path in ["/customers/unidentified", "/payouts/open", "/transfer-requests/1/reject"]),
         f"GET {ORDER}/statement",
+        *(f"GET {path}" for path in ["/books/statements/2020-01-01/csv", "/payouts/unpaid"]),
+        "GET /transfer-requests/1/deposits",
         "POST /payouts/open/P1-00000000",
         "POST /transfer-requests/1/reject",
         "GET /orders/selection",

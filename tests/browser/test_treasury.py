@@ -67,7 +67,7 @@ def fund_wallet(consoles: Consoles, credentials_path: Path) -> None:
 
 
 def wait_for_block_after(network: Network, moment: datetime) -> None:
-    command = ["books", "positions", "--credentials", network.get_credentials_path(BANK, "auditor")]
+    command = ["books", "positions", "--credentials", network.get_credentials_path(BANK, "maker")]
     deadline = time.monotonic() + TIMEOUT_MS / 1000
     while network.run_command(*command)["time_ms"] < moment.timestamp() * 1000:
         assert time.monotonic() < deadline, "block time does not advance"
@@ -127,7 +127,7 @@ def test_responses_match_openapi_document(network: Network) -> None:
             continue
         if content := methods["get"]["responses"]["200"]["content"].get("application/json"):
             query = f"?account={network.get_account_id(WALLET)}" if path.endswith("/holds") else ""
-            response = fetch_json("auditor" if path.endswith("/officers") else "maker", path + query)
+            response = fetch_json("administrator" if path.endswith("/officers") else "maker", path + query)
             validate(response, content["schema"] | {"components": document["components"]})
             checked_paths.append(path)
     assert {"/api/v1/positions", "/api/v1/events", "/api/v1/orders"} <= set(checked_paths)

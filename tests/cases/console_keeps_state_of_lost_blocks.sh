@@ -2,7 +2,7 @@
 # A restart after five lost disks loses a registration, a deposit, a withdrawal that was paid out, and a freeze. The
 # consoles' databases survive, as on separate machines.
 # Expected: the registration, the deposit and the freeze commit again, all consoles show one cutoff, the console lists
-# the lost withdrawals, and a new withdrawal with its sequence number is payable.
+# the lost withdrawals, and a new withdrawal with its sequence number is payable. The books and the event feed lose them too.
 # Requires curl.
 support_directory=$(realpath "$(dirname "$0")/support")
 source "$(dirname "$0")/lib.sh"
@@ -34,6 +34,7 @@ for index in {1..24}; do
     lost_sequences+=("$(get_sequence "$withdrawal")")
 done
 for withdrawal in "${withdrawals[@]}"; do pay_out "$withdrawal" >/dev/null || abort_setup 'a payout failed'; done
+lost_cursor=$(run_as_officer 1 maker books events --json | jq -er .cursor) || abort_setup 'cannot read the events'
 restart_after_lost_disks 1
 
 for bank in {1..7}; do wait_until 60 is_order_committed "$bank" || record_failure "bank $bank lacks the freeze"; done
@@ -53,6 +54,11 @@ for withdrawal in "${withdrawals[@]}"; do
         jq -e --arg reference "$reference" '.items[] | select(.reference == $reference) | .is_lost' >/dev/null ||
         record_failure "the payouts do not show $reference as lost"
 done
+output=$(run_as_officer 1 maker books events --cursor "$lost_cursor" 2>&1) && record_failure 'the feed accepts a lost cursor'
+events=$(run_as_officer 1 maker books events --cursor "${output##* }" --json | jq -c '[.events[].kind] | sort')
+[[ $events == '["deposit","order"]' ]] || record_failure "after \"$output\", the feed has the events $events"
+supply=$(run_as_officer 1 maker books positions --json | jq .positions.supply)
+[[ $supply == 35000 ]] || record_failure "the supply is $supply minor units, expected 35000"
 # The spender's sync comes last, because the operations that replace its lost states take as many sequence numbers.
 for index in {1..24}; do
     withdrawal=$(withdraw_amount latecomer "new-$index") || abort_setup 'a new withdrawal failed'
