@@ -30,7 +30,7 @@ from pages import (
 
 COURT = "Sample Enforcement Court"
 DEBTOR, OTHER_DEBTOR, COURT_WALLET = 41, 42, 43
-DEPOSITS = {DEBTOR: "300.00", OTHER_DEBTOR: "1000.00", COURT_WALLET: "1.00"}
+DEPOSITS = {DEBTOR: "301.00", OTHER_DEBTOR: "1001.00", COURT_WALLET: "1.00"}
 VERIFIER_DIRECTORY = Path(__file__).parents[2] / "tools" / "python-verifier" / "src"
 
 
@@ -50,7 +50,11 @@ def accounts(network: Network) -> dict[int, str]:
         return str(wallet["account_id"])
 
     with ThreadPoolExecutor() as executor:
-        return dict(zip(DEPOSITS, executor.map(fund_wallet, DEPOSITS), strict=True))
+        account_ids = dict(zip(DEPOSITS, executor.map(fund_wallet, DEPOSITS), strict=True))
+    # A payment absorbs the deposit, which a hold can then catch.
+    for debtor in (DEBTOR, OTHER_DEBTOR):
+        network.make_payment(debtor, COURT_WALLET, "1.00")
+    return account_ids
 
 
 def commit_order(consoles: Consoles, order_path: str) -> Page:

@@ -68,7 +68,10 @@ async fn show_holds(
         None => None,
     };
     let content = html! {
-        p.lead { "A held account can receive, and can pay what exceeds its holds." }
+        p.lead {
+            "A held account can receive, and can pay what exceeds its holds. Money that it has received counts as caught "
+            "once its wallet has absorbed it."
+        }
         (render_search(&query, "Account id or address", html! {}))
         div #holds data-live="slow" {
             @match &page {
