@@ -105,6 +105,8 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [batched-share-proofs](batched-share-proofs.md) | How to reveal 50,000 payments in seconds while two banks cheat. |
 | [reveal-priority](reveal-priority.md) | How a reveal yields to payments. |
 | [target-lists](target-lists.md) | How the console reads a court's list of targets. |
+| [console-domains](console-domains.md) | How the console is divided into domains, and where an order's states are defined. |
+| [court-batches](court-batches.md) | How a court signs thousands of holds, and how each bank checks a seizure. |
 | [console-safeguards](console-safeguards.md) | Two people for each approval, and one payout for each withdrawal. |
 | [transfer-decisions](transfer-decisions.md) | Rejections of transfers, beneficiaries, and the return of a withdrawal. |
 | [books](books.md) | Positions, settlement between banks, batches of deposits, and how a claim reaches its bank. |

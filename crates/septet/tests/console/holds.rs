@@ -4,7 +4,7 @@ use std::fs;
 
 use septet_console::{ErrorCode, model::*};
 use septet_crypto::{AccountId, Amount, OrderId};
-use septet_ledger::{HoldId, OrderKind};
+use septet_ledger::{HoldId, Order, OrderKind};
 use serde_json::json;
 
 use crate::{commands::*, common::wait_until, consoles::*};
@@ -38,6 +38,28 @@ async fn list_holds(consoles: &Consoles, role: OfficerRole, account: AccountId) 
     consoles.get_client(1, role).list_holds(filter, &PageQuery::default()).await.unwrap().items
 }
 
+/// Bank 7 enters the batch of the draft `order_id` too. A bank approves both only if the ledger has revoked one.
+async fn check_duplicate_batch(consoles: &Consoles, order_id: OrderId, request: &BatchRequest) {
+    let duplicate_id = consoles.propose_order(&request.clone().into_order_request().unwrap(), &[7, 2]).await;
+    consoles.approve_order(order_id, &[1]).await;
+    consoles.wait_until(1, duplicate_id, |_| true).await;
+    assert_eq!(get_error_code(consoles.get_maker(1).approve_order(duplicate_id).await), Some(ErrorCode::Conflict));
+
+    // Bank 2 learns of a withdrawal that the ledger does not have.
+    let records = septet_console::open_records(&consoles.devnet.banks[1]).unwrap();
+    let sql = format!(
+        "BEGIN IMMEDIATE;
+         UPDATE statements SET withdrawal_reason = 'false' WHERE order_id = '{duplicate_id}' AND bank = 7;
+         UPDATE orders SET withdrawal_reason = 'false' WHERE order_id = '{duplicate_id}';
+         COMMIT"
+    );
+    records.execute_batch(&sql).unwrap();
+    consoles.wait_until(2, order_id, |_| true).await;
+    let error = consoles.get_maker(2).approve_order(order_id).await.unwrap_err();
+    assert!(error.message.contains("the ledger has not revoked it"), "{error}");
+    consoles.get_checker(7).withdraw_order(duplicate_id, "duplicate").await.unwrap();
+}
+
 /// Commits a batch with two rows for `accounts[0]`, one for an unregistered account and one for `accounts[1]`.
 async fn commit_batch(consoles: &Consoles, [first, second]: [AccountId; 2]) -> OrderId {
     let court_key = run_successfully(consoles, "audit court-key --key court.key")["court_key"].clone();
@@ -63,11 +85,8 @@ async fn commit_batch(consoles: &Consoles, [first, second]: [AccountId; 2]) -> O
     let order_id: OrderId =
         run_successfully(consoles, &command)["order"]["order_id"].as_str().unwrap().parse().unwrap();
     assert_eq!(consoles.get_maker(1).propose_batch(&request).await.unwrap().order_id, order_id);
-    // Bank 7 enters the same batch before it knows of bank 1's, and no bank approves both.
-    let duplicate_id = consoles.propose_order(&request.clone().into_order_request().unwrap(), &[7]).await;
+    check_duplicate_batch(consoles, order_id, &request).await;
     consoles.approve_order(order_id, &APPROVERS).await;
-    consoles.wait_until(2, duplicate_id, |_| true).await;
-    assert_eq!(get_error_code(consoles.get_maker(2).approve_order(duplicate_id).await), Some(ErrorCode::Conflict));
     for bank in [1, 2, 6] {
         consoles.wait_until(bank, order_id, |detail| detail.order.sequence.and(detail.order.batch_key).is_some()).await;
         let expected = [RowStatus::Applied, RowStatus::Applied, RowStatus::Excluded, RowStatus::Applied];
@@ -101,7 +120,7 @@ fn check_evidence(consoles: &Consoles, order_id: OrderId) {
 }
 
 /// Bank 1 pretends that the empty `account` has money. No other bank approves its seizure.
-async fn check_false_seizure(consoles: &Consoles, account: AccountId, hold_id: HoldId, court_account: AccountId) {
+async fn check_false_seizure(consoles: &mut Consoles, account: AccountId, hold_id: HoldId, court_account: AccountId) {
     let request = create_request(OrderKind::Seize, "S-1", &[(account, hold_id, "0.01")]);
     let request = OrderRequest { court_account: Some(court_account), ..request };
     let error = consoles.get_maker(1).propose_order(&request).await.unwrap_err();
@@ -119,6 +138,28 @@ async fn check_false_seizure(consoles: &Consoles, account: AccountId, hold_id: H
         assert!(error.code == ErrorCode::InvalidTargets && error.message.contains("has caught 0.00 EUR"), "{error}");
     }
     assert_eq!(consoles.get_maker(2).get_order(order_id).await.unwrap().order.approval_count, 1);
+    check_unconfirmed_submission(consoles, order_id).await;
+}
+
+/// Bank 2 has five approvals and no check of its own, as after a restart that has lost the money. It submits nothing.
+async fn check_unconfirmed_submission(consoles: &mut Consoles, order_id: OrderId) {
+    consoles.kill_console(2);
+    let records = septet_console::open_records(&consoles.devnet.banks[1]).unwrap();
+    for bank in [3, 4, 5, 6] {
+        let key = consoles.devnet.get_bank(to_bank(bank)).secrets.read_approval_key().unwrap();
+        let values = (order_id.to_string(), bank, key.sign(&Order::derive_approval_digest(&order_id)).0);
+        records.execute("INSERT INTO statements VALUES (?, ?, ?, NULL, NULL, 0)", values).unwrap();
+    }
+    records.execute("UPDATE orders SET approval_count = 5 WHERE order_id = ?", [order_id.to_string()]).unwrap();
+    drop(records);
+    consoles.restart_console(2).await;
+    consoles.wait_for_metric(2, "septet_console_task_failures_total", "submit_order", 3).await;
+    wait_until("the review names the cause", async || {
+        let error = consoles.get_maker(2).get_order_review(order_id).await.unwrap().seizure_error;
+        error.is_some_and(|error| error.contains("has caught 0.00 EUR"))
+    })
+    .await;
+    assert_eq!(consoles.get_maker(2).get_order(order_id).await.unwrap().order.status, OrderStatus::Approved);
 }
 
 /// Enters two lifts that each fit the hold, but not both. The ledger's refusal of a row is reported.
@@ -147,22 +188,26 @@ async fn check_refused_row(consoles: &Consoles, holds: [(AccountId, HoldId); 2])
 
 #[tokio::test(flavor = "multi_thread")]
 async fn executes_a_batch_once_and_refuses_a_seizure_of_missing_money() {
-    let consoles = &Consoles::start().await;
+    let consoles = &mut Consoles::start().await;
     let (first, second) = (consoles.register_customer(1).await, consoles.register_customer(2).await);
     let order_id = commit_batch(consoles, [first, second]).await;
     let [first_id, second_id] = [0, 2].map(|row_index| HoldId { order_id, row_index });
     check_evidence(consoles, order_id);
     assert!(list_holds(consoles, OfficerRole::Auditor, first).await.iter().map(|hold| hold.caught).eq([None, None]));
-    check_false_seizure(consoles, first, first_id, consoles.register_customer(3).await).await;
+    let court_account = consoles.register_customer(3).await;
+    check_false_seizure(consoles, first, first_id, court_account).await;
     check_refused_row(consoles, [(first, first_id), (second, second_id)]).await;
 
     let request = OrderRequest::new_sample(OrderKind::Balances, "Q-1", [first, second]);
     let error = consoles.get_maker(1).propose_order(&request).await.unwrap_err();
     assert!(error.message.contains("row 2: the account has no active hold"), "{error}");
-    consoles.propose_order(&OrderRequest { exclude_invalid_rows: true, ..request }, &APPROVERS).await;
+    let request = OrderRequest { exclude_invalid_rows: true, ..request };
+    let inquiry_id = consoles.propose_order(&request, &APPROVERS).await;
     wait_until("the new balance is decrypted", async || {
         let caught = list_holds(consoles, OfficerRole::Maker, first).await[0].caught;
         matches!(caught, Some(CaughtAmount::Known { amount: Amount::ZERO, .. }))
     })
     .await;
+    // The same document can ask for the balances again.
+    assert_ne!(consoles.get_maker(1).propose_order(&request).await.unwrap().order_id, inquiry_id);
 }

@@ -379,7 +379,7 @@ pub struct OrderReview {
     pub ledger_error: Option<String>,
     /// The totals and the first rows of a hold, a lift of holds or a seizure.
     pub rows: Option<RowSummary>,
-    /// Whether this bank has confirmed that the holds of an open seizure have caught its amounts.
+    /// Whether this bank has confirmed that the holds of an uncommitted seizure have caught its amounts.
     pub is_seizure_confirmed: bool,
     /// Why it has not.
     pub seizure_error: Option<String>,

@@ -10,7 +10,10 @@ use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{AccountId, Amount, OrderId};
 use septet_escrow::ResultPublicKey;
 use septet_evidence::holds::{RowStatus, SignedBatch, list_order_rows};
-use septet_ledger::{HoldId, OrderAction, OrderKind};
+use septet_ledger::{
+    HoldId, OrderAction, OrderKind, compute_revocation_id,
+    view::{FindOperations, OperationStatus},
+};
 use septet_messages::console::Proposal;
 use tokio::{task::block_in_place, time::Instant};
 
@@ -23,7 +26,7 @@ use crate::{
     error::require,
     model::{CaughtAmount, OrderRecord, has_rows},
     service::order_store::load_order,
-    storage::RowExt as _,
+    storage::{RowExt as _, query_rows},
 };
 
 /// Returns whether an approval of `order` needs [`Holds::check_orders`].
@@ -33,7 +36,8 @@ pub(crate) fn needs_check(order: &OrderRecord) -> bool {
 
 /// Fails if `order` is a signed batch of which this bank has approved, or the ledger has, another order.
 ///
-/// Any two sets of five banks share an honest one, so no batch is executed twice.
+/// With [`Holds::check_orders`], a bank has at most one valid approval for a batch. Any two sets of five banks share an
+/// honest one, so no batch is executed twice.
 pub(crate) fn check_single_approval(connection: &Connection, order: &OrderRecord) -> Result<()> {
     let sql = "SELECT order_id FROM order_states
                WHERE document_hash = ? AND order_id != ? AND (sequence NOTNULL
@@ -150,16 +154,43 @@ impl Holds {
         let (deadline, mut results) = (Instant::now() + MAX_BALANCE_WAIT, HashMap::new());
         for order in orders {
             let result = async {
-                if let Some(batch_key) = order.batch_key {
-                    // Only a current ledger has the removal of a stolen key.
-                    self.ledger.confirm_current_ledger().await?;
-                    self.ledger.check_court_key(&order.court, batch_key).await?;
-                }
-                self.check_seizure(order.order_id, deadline.saturating_duration_since(Instant::now())).await
+                self.check_seizure(order.order_id, deadline.saturating_duration_since(Instant::now())).await?;
+                let Some(batch_key) = order.batch_key else { return Ok(()) };
+                // Only a current ledger has the removal of a stolen key.
+                let block_time_ms = self.ledger.confirm_current_ledger().await?.time_ms;
+                self.ledger.check_court_key(&order.court, batch_key).await?;
+                self.check_earlier_approvals(order, block_time_ms).await
             };
             results.insert(order.order_id, result.await);
         }
         results
+    }
+
+    /// Fails while another order of the batch can commit with this bank's approval.
+    ///
+    /// A withdrawal counts only once the ledger has its revocation, which a faulty proposer can withhold.
+    async fn check_earlier_approvals(&self, order: &OrderRecord, block_time_ms: u64) -> Result<()> {
+        let sql = "SELECT * FROM orders WHERE document_hash = ? AND order_id != ? AND own_decision = 'approved'";
+        let keys = (order.document_hash.to_string(), order.order_id.to_string());
+        let approved_orders: Vec<(OrderId, _, u64)> = self.storage.records.read(|connection| {
+            query_rows(connection, sql, keys, |row| {
+                Ok((row.parse_column("order_id")?, row.get_bank("proposer")?, row.get("approval_deadline_ms")?))
+            })
+        })?;
+        for (other_id, proposer, deadline_ms) in approved_orders {
+            let revocation_id = compute_revocation_id(&self.genesis.get_ledger_id(), proposer, other_id);
+            let is_void = match self.ledger.query_ledger(FindOperations(vec![other_id.0, revocation_id])).await?[..] {
+                [OperationStatus::Absent, OperationStatus::Committed(_)] => true,
+                [OperationStatus::Absent, _] => deadline_ms < block_time_ms,
+                _ => false,
+            };
+            require!(
+                is_void,
+                Conflict,
+                "this bank has approved order {other_id} for the same signed batch, and the ledger has not revoked it"
+            );
+        }
+        Ok(())
     }
 
     /// Compares the rows of `proposal` with its `document`, and returns the signer's key if that is a signed batch.

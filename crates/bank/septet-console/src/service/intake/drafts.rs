@@ -140,16 +140,18 @@ fn describe_ambiguities(ambiguities: &[RowReport]) -> Vec<String> {
     described.iter().map(describe_row).chain(remainder).collect()
 }
 
-/// Returns whether `order` has no effect and never will.
-fn is_void(order: &OrderRecord) -> bool {
-    order.lifted_by.is_some() || order.status.is_void()
+/// Returns whether the same input makes a new order: `order` has no effect and never will, or disclosed past balances.
+fn is_repeatable(order: &OrderRecord) -> bool {
+    let has_disclosed_balances = order.kind == OrderKind::Balances && order.sequence.is_some();
+    let is_wholly_refused = order.refused_row_count == order.target_count;
+    order.lifted_by.is_some() || order.status.is_void() || has_disclosed_balances || is_wholly_refused
 }
 
-/// Returns this bank's order with the same case, document and action as `prepared`, unless it is void.
+/// Returns this bank's order with the same case, document and action as `prepared`, unless it is repeatable.
 fn find_repeated_order(connection: &Connection, prepared: &PreparedOrder) -> Result<Option<OrderRecord>> {
     let sql = "SELECT * FROM order_states WHERE intake_hash = ? OR order_id = ?";
     let keys = [&prepared.intake_hash, &prepared.content.order_id.to_string()];
-    Ok(query_rows(connection, sql, keys, read_order)?.into_iter().find(|order| !is_void(order)))
+    Ok(query_rows(connection, sql, keys, read_order)?.into_iter().find(|order| !is_repeatable(order)))
 }
 
 fn parse_unfreeze(target: &[u8]) -> Result<OrderAction> {
@@ -366,7 +368,7 @@ impl Intake {
         proposal.order.details_hash = proposal.details.compute_hash();
         // An order that is entered again after a withdrawal needs a new id, so that earlier approvals do not count.
         self.storage.records.read(|connection| {
-            while find_order(connection, proposal.order.compute_id())?.is_some_and(|order| is_void(&order)) {
+            while find_order(connection, proposal.order.compute_id())?.is_some_and(|order| is_repeatable(&order)) {
                 proposal.order.approval_deadline_ms -= 1;
             }
             Ok(proposal)

@@ -125,6 +125,10 @@ impl Orders {
                 || unchecked_orders.iter().any(|order| order.order_id == outcome.order_id)
         });
         self.store_approvals(officer, approval_key.as_ref(), &mut other_outcomes, &HashMap::new())?;
+        if !unchecked_orders.is_empty() {
+            // An unrecorded balance order would make a valid seizure fail its check. Each check reports a stale ledger.
+            let _ = self.wait_for_synchronization().await;
+        }
         let mut checks = self.holds.check_orders(&unchecked_orders).await;
         checks.extend(self.find_blocked_lifts(&lifts).await.into_iter().map(|(lift_id, error)| (lift_id, Err(error))));
         // The bank may have replaced its key during that wait.
