@@ -99,7 +99,7 @@ async fn commit_batch(consoles: &Consoles, [first, second]: [AccountId; 2]) -> O
 fn check_evidence(consoles: &Consoles, order_id: OrderId) {
     run_successfully(
         consoles,
-        &format_order_command(2, "auditor", &format!("download {order_id} evidence --output holds.bin")),
+        &format_order_command(2, "maker", &format!("download {order_id} evidence --output holds.bin")),
     );
     let verify_file =
         |arguments: &str| run_command(consoles, &format!("audit verify {arguments} --genesis genesis.json"), "");

@@ -38,10 +38,11 @@ impl Results {
         order_id: OrderId,
         file: OrderFile,
     ) -> Result<ExportedFile> {
-        officer.check_permission(Permission::ViewOrders)?;
+        let is_result = matches!(file, OrderFile::Csv | OrderFile::Xlsx | OrderFile::Evidence);
+        officer.check_permission(if is_result { Permission::ViewResults } else { Permission::ViewOrders })?;
         let order = self.storage.records.read(|connection| load_order(connection, order_id))?;
         let has_rows = has_rows(order.kind);
-        if !has_rows && matches!(file, OrderFile::Csv | OrderFile::Xlsx | OrderFile::Evidence) {
+        if is_result && !has_rows {
             self.check_result_access(officer, order_id)?;
         }
         let package_suffix;

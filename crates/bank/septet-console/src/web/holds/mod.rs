@@ -32,9 +32,11 @@ async fn show_rows(session: Session, Path(order_id): Path<OrderId>, Query(query)
     let order = session.console.queue.get_order(&session.officer, order_id)?.order;
     let page = session.console.holds.list_rows(&session.officer, order_id, &query).await?;
     let actions = html! {
-        a.button href=(format_file_path(&order, OrderFile::Csv)) { "CSV" }
-        a.button href=(format_file_path(&order, OrderFile::Xlsx)) { "XLSX" }
-        @if order.sequence.is_some() { a.button href=(format_file_path(&order, OrderFile::Evidence)) { "Evidence bundle" } }
+        @if session.officer.has_permission(Permission::ViewResults) {
+            a.button href=(format_file_path(&order, OrderFile::Csv)) { "CSV" }
+            a.button href=(format_file_path(&order, OrderFile::Xlsx)) { "XLSX" }
+            @if order.sequence.is_some() { a.button href=(format_file_path(&order, OrderFile::Evidence)) { "Evidence bundle" } }
+        }
         a.button href={ "/orders/" (order_id) } { "Back to the order" }
     };
     let headings = list_row_headings(order.kind, order.sequence.is_some());

@@ -131,7 +131,7 @@ fn render_outcome_links(session: &Session, OrderDetail { order, progress, .. }: 
             }
             @if has_rows(order.kind) {
                 a.button.primary href={ "/orders/" (order.order_id) "/outcomes" } { "Open the rows" }
-                a.button href=(format_file_path(order, OrderFile::Evidence)) { "Evidence bundle" }
+                @if can_view_result { a.button href=(format_file_path(order, OrderFile::Evidence)) { "Evidence bundle" } }
             } @else if order.kind == OrderKind::Balances {
                 a.button.primary href={ "/holds?order_id=" (order.order_id) } { "Open the holds" }
             }
