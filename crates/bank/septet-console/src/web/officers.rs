@@ -205,6 +205,7 @@ async fn show_reset(session: Session, Path(username): Path<String>) -> Result<Ma
 }
 
 async fn show_disabling(session: Session, Path(username): Path<String>) -> Result<Markup> {
+    session.officer.check_permission(Permission::ManageOfficers)?;
     let consequence = match session.console.officers.check_reset(&session.officer, &username) {
         _ if load_officer(&session, &username)?.role == OfficerRole::Service => "The program then needs a new account.",
         Ok(_) => "A reset brings the account back.",
