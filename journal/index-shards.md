@@ -36,6 +36,8 @@ All are of the development profile on an AMD EPYC (Zen 5, with AVX-512 IFMA) tha
 `septet-bench run workloads/shard-failures.toml --rate-scale 0.03 --preload-scale 0.01 --duration-scale 0.5` ran seven banks with four shard machines each. All banks had one machine killed, then one paused, and then one erased.
 All 7,267 payments committed, the longest commit gap was 778 ms, and the checker found no violation.
 
+The history check ran for 150 s with two or three shard machines per bank, through five power losses and two losses of one machine at every bank. None of its 72 rules was violated.
+
 ## Not done
 
 - A lookup adds one round trip to each block's preparation, and one to each worker's check. Neither overlaps with other work yet.
