@@ -69,5 +69,4 @@ would name the account that withdrew. A witness from before the wallet's own bur
 The model in `tests/execution/hold_model.rs` lets debtors spend all that any recent root allows, and lets approvers seize all that a hold has caught, from inquiries of any age. With the current `seized` in place of
 `seized_at_version`, it fails with "a seizure has created money". If a routine hold keeps the accepted roots, it fails with "spends held money".
 
-A seizure is not bound to the history in which it was approved. After a restart that loses an incoming payment but keeps the hold, its version is still current. Binding it would need the block time of the newest inquiry
-in the order, which every approver checks and execution looks up. That was not built.
+A [review](holds-review.md) then bound each seizure to the history in which it was approved.

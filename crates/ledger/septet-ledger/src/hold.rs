@@ -1,6 +1,6 @@
 //! The rows of orders that hold, release and seize amounts, and what execution records of them.
 
-use crate::OrderError;
+use crate::{OrderError, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, Amount, DecodeError, Digest, OrderId, hash_value};
 use serde::{Deserialize, Serialize};
@@ -82,6 +82,18 @@ pub struct SeizureRow {
     pub amount: Amount,
     /// The result of [`compute_case_hash`].
     pub case_hash: Digest,
+}
+
+/// Identifies a committed hold or balance order together with all that precedes it on the ledger.
+///
+/// A restart can lose such an order and commit it again, at the same sequence number but after other payments. It then has
+/// another `history_hash`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct InquiryId {
+    /// The order's sequence number.
+    pub sequence: Sequence,
+    /// Commits to the earlier blocks, the time of the order's block, the earlier entries and the order.
+    pub history_hash: Digest,
 }
 
 /// What execution did with one row.

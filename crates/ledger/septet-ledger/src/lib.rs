@@ -54,7 +54,8 @@ pub use disclosure::{DisclosureTarget, TargetLabel};
 pub use genesis::{CircuitParameters, Genesis, GenesisContent, GenesisError, PlannedCeremony, Role, TestNetwork};
 pub use height::Height;
 pub use hold::{
-    HoldId, HoldRow, LiftRow, MAX_HOLD_ROWS, OrderEffect, RowOutcome, RowRefusal, SeizureRow, compute_case_hash,
+    HoldId, HoldRow, InquiryId, LiftRow, MAX_HOLD_ROWS, OrderEffect, RowOutcome, RowRefusal, SeizureRow,
+    compute_case_hash,
 };
 pub use month::{compute_month, compute_month_start_ms, format_month};
 pub use network::NetworkFile;

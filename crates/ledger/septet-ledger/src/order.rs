@@ -1,7 +1,7 @@
 //! Court orders.
 
 use crate::{
-    Approvable, HoldRow, LiftRow, MAX_BALANCE_ACCOUNTS, MAX_HOLD_ROWS, MAX_STATEMENT_ACCOUNTS, SeizureRow,
+    Approvable, HoldRow, InquiryId, LiftRow, MAX_BALANCE_ACCOUNTS, MAX_HOLD_ROWS, MAX_STATEMENT_ACCOUNTS, SeizureRow,
     StatementScope, hold::validate_rows,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -68,8 +68,9 @@ pub enum OrderAction {
     Hold { is_urgent: bool, rows: Vec<HoldRow> },
     /// Releases holds, wholly or in part.
     LiftHold { rows: Vec<LiftRow> },
-    /// Moves money that holds have caught to the account `recipient`.
-    Seize { recipient: AccountId, rows: Vec<SeizureRow> },
+    /// Moves money that holds have caught to the account `recipient`. Approvers check `rows` against the balances of
+    /// `inquiry` and of earlier inquiries, so the order is valid only on a ledger that has `inquiry`.
+    Seize { recipient: AccountId, inquiry: InquiryId, rows: Vec<SeizureRow> },
 }
 
 /// The kind of an [`OrderAction`].

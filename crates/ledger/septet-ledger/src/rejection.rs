@@ -114,6 +114,8 @@ pub enum Rejection {
     HoldQueueFull,
     #[error("the order names a hold whose own order is still queued; submit it again when that is committed")]
     QueuedHold,
+    #[error("the ledger lacks the seizure's balance inquiry, which a restart can have lost; enter the seizure again")]
+    UnknownInquiry,
 }
 
 impl Rejection {

@@ -8,7 +8,10 @@ use septet_console::{ConsoleClient, ErrorCode, model::*, time::get_time_ms};
 use septet_crypto::{AccountId, Amount, BankId, OrderId};
 use septet_devnet::ProcessId;
 use septet_fixtures::{create_hold_row, create_order, create_seizure_row};
-use septet_ledger::{Approvable as _, ApprovedOrder, HoldId, Operation, Order, OrderAction, PaymentReference, Role};
+use septet_ledger::{
+    Approvable as _, ApprovedOrder, HoldId, Operation, Order, OrderAction, PaymentReference, Role,
+    view::{FindHolds, GetInquiryId},
+};
 use serde_json::Value;
 
 use crate::{
@@ -137,11 +140,17 @@ fn seize_money(consoles: &Consoles, debtor: AccountId, recipient: AccountId) -> 
     let rows = vec![create_hold_row(debtor, 5_000)];
     let hold_id =
         HoldId { order_id: commit_action(consoles, OrderAction::Hold { is_urgent: true, rows }), row_index: 0 };
+    let find_inquiry = async |connection: septet_config::BankConnection| {
+        let holds = connection.validator.run_query(FindHolds(vec![debtor]), TIMEOUT).await?.accounts.remove(0);
+        let cutoff = holds.expect("this bank has acknowledged the hold").held_since;
+        Ok(connection.validator.run_query(GetInquiryId(cutoff), TIMEOUT).await?.unwrap())
+    };
+    let inquiry = run_on_connection(&consoles.devnet.banks[0], find_inquiry);
     let rows = vec![
         create_seizure_row(debtor, hold_id, 1, 3_000),
         create_seizure_row(debtor, HoldId { row_index: 1, ..hold_id }, 1, 5),
     ];
-    commit_action(consoles, OrderAction::Seize { recipient, rows })
+    commit_action(consoles, OrderAction::Seize { recipient, inquiry, rows })
 }
 
 /// Returns the height of a checkpoint that has every earlier operation, and the positions that an audit computes for it.

@@ -7,9 +7,10 @@ use septet_config::BankDirectory;
 use septet_console::{ErrorCode, model::*, time::get_time_ms};
 use septet_crypto::{AccountId, Amount, Digest, OrderId};
 use septet_escrow::ResultSecretKey;
-use septet_evidence::holds::{BatchContent, ListedRow, SignedBatch};
+use septet_evidence::holds::{BatchContent, ListedRow, RowCase, SignedBatch};
 use septet_ledger::{
-    Approvable as _, Approved, CaseReference, Genesis, Operation, Order, OrderAction, Rejection, Role, TargetLabel,
+    Approvable as _, Approved, CaseReference, Genesis, HoldId, Operation, Order, OrderAction, Rejection, Role,
+    SeizureRow, TargetLabel,
 };
 use septet_link::{Client, TokioContext};
 use septet_messages::console::*;
@@ -107,7 +108,18 @@ fn offer_inflated_batch(offer: &mut Offer, genesis: &Genesis) {
     order.document_hash = Digest(Sha256::digest(&offer.document).into());
     let batch = signed_batch.verify(genesis).unwrap();
     let row = ListedRow { amount: Some(Amount(600)), ..batch.list.rows[0].clone() };
-    order.action = terms.build_action([(&row, batch.derive_case(&row).compute_hash(), 0)].into_iter()).unwrap();
+    order.action = terms
+        .build_action([(&row, batch.derive_case(&row).compute_hash(), 0)].into_iter(), Default::default())
+        .unwrap();
+}
+
+/// Makes `offer` a seizure whose inquiry is not on the ledger.
+fn offer_unbound_seizure(offer: &mut Offer) {
+    let (order, account) = (&mut offer.proposal.order, AccountId(1.into()));
+    let case_hash = RowCase::from_public_case(&order.case.case_number).compute_hash();
+    let hold_id = HoldId { order_id: OrderId(Digest::default()), row_index: 0 };
+    let rows = vec![SeizureRow { account, hold_id, version: 1, amount: Amount(1), case_hash }];
+    order.action = OrderAction::Seize { recipient: account, inquiry: Default::default(), rows };
 }
 
 /// Waits until the console of bank 2 has stored or discarded every announced order.
@@ -190,6 +202,7 @@ fn ignores_invalid_orders_and_statements() {
             mock.add_offer("other targets", |offer| offer.targets = vec![TargetLabel::Account(AccountId(2.into()))]);
         let endless_id = mock.add_offer("endless period", |offer| offer.proposal.order.approval_deadline_ms = u64::MAX);
         let inflated_id = mock.add_offer("inflated batch", |offer| offer_inflated_batch(offer, &directory.genesis));
+        let unbound_id = mock.add_offer("unknown inquiry", offer_unbound_seizure);
         let valid_id = mock.add_offer("valid", |_| {});
         mock.add_approval(honest_id, valid_id);
         mock.statements
@@ -207,7 +220,10 @@ fn ignores_invalid_orders_and_statements() {
         let page = consoles.get_maker(2).list_orders(&OrderFilter::default(), &PageQuery::default()).await?;
         let mut case_numbers: Vec<_> = page.items.iter().map(|order| &order.case_number).collect();
         case_numbers.sort();
-        assert_eq!(case_numbers, ["F-9", "endless period", "inflated batch", "other targets", "valid"]);
+        assert_eq!(
+            case_numbers,
+            ["F-9", "endless period", "inflated batch", "other targets", "unknown inquiry", "valid"]
+        );
         assert_eq!(
             get_error_code(consoles.get_maker(2).approve_order(endless_id).await),
             Some(ErrorCode::InvalidInput)
@@ -218,6 +234,8 @@ fn ignores_invalid_orders_and_statements() {
         );
         let error = consoles.get_maker(2).approve_order(inflated_id).await.unwrap_err();
         assert_eq!(error.message, "the order differs from row 2 of the signed batch");
+        let error = consoles.get_maker(2).approve_order(unbound_id).await.unwrap_err();
+        assert_eq!(error.message, "the ledger lacks the balance inquiry that the seizure names as entry 0");
         let detail = consoles.wait_until(2, honest_id, |detail| detail.order.approval_count >= 4).await;
         assert_eq!((detail.order.status, detail.banks[6].decision), (OrderStatus::Pending, None));
         check_forged_relay(&mut consoles, honest_id).await;

@@ -4,7 +4,7 @@ use std::fs;
 
 use septet_console::{ErrorCode, model::*};
 use septet_crypto::{AccountId, Amount, OrderId};
-use septet_ledger::{HoldId, Order, OrderKind};
+use septet_ledger::{HoldId, OrderKind};
 use serde_json::json;
 
 use crate::{commands::*, common::wait_until, consoles::*};
@@ -120,7 +120,7 @@ fn check_evidence(consoles: &Consoles, order_id: OrderId) {
 }
 
 /// Bank 1 pretends that the empty `account` has money. No other bank approves its seizure.
-async fn check_false_seizure(consoles: &mut Consoles, account: AccountId, hold_id: HoldId, court_account: AccountId) {
+async fn check_false_seizure(consoles: &Consoles, account: AccountId, hold_id: HoldId, court_account: AccountId) {
     let request = create_request(OrderKind::Seize, "S-1", &[(account, hold_id, "0.01")]);
     let request = OrderRequest { court_account: Some(court_account), ..request };
     let error = consoles.get_maker(1).propose_order(&request).await.unwrap_err();
@@ -138,28 +138,13 @@ async fn check_false_seizure(consoles: &mut Consoles, account: AccountId, hold_i
         assert!(error.code == ErrorCode::InvalidTargets && error.message.contains("has caught 0.00 EUR"), "{error}");
     }
     assert_eq!(consoles.get_maker(2).get_order(order_id).await.unwrap().order.approval_count, 1);
-    check_unconfirmed_submission(consoles, order_id).await;
-}
 
-/// Bank 2 has five approvals and no check of its own, as after a restart that has lost the money. It submits nothing.
-async fn check_unconfirmed_submission(consoles: &mut Consoles, order_id: OrderId) {
-    consoles.kill_console(2);
-    let records = septet_console::open_records(&consoles.devnet.banks[1]).unwrap();
-    for bank in [3, 4, 5, 6] {
-        let key = consoles.devnet.get_bank(to_bank(bank)).secrets.read_approval_key().unwrap();
-        let values = (order_id.to_string(), bank, key.sign(&Order::derive_approval_digest(&order_id)).0);
-        records.execute("INSERT INTO statements VALUES (?, ?, ?, NULL, NULL, 0)", values).unwrap();
-    }
-    records.execute("UPDATE orders SET approval_count = 5 WHERE order_id = ?", [order_id.to_string()]).unwrap();
-    drop(records);
-    consoles.restart_console(2).await;
-    consoles.wait_for_metric(2, "septet_console_task_failures_total", "submit_order", 3).await;
-    wait_until("the review names the cause", async || {
-        let error = consoles.get_maker(2).get_order_review(order_id).await.unwrap().seizure_error;
-        error.is_some_and(|error| error.contains("has caught 0.00 EUR"))
-    })
-    .await;
-    assert_eq!(consoles.get_maker(2).get_order(order_id).await.unwrap().order.status, OrderStatus::Approved);
+    // A restart could lose an inquiry after the one that the seizure names, so its balance must not count.
+    let sql = "INSERT INTO balance_inquiries (account_id, sequence, order_id, time_ms, balance)
+               SELECT account_id, sequence + 1, order_id, time_ms, '100000' FROM balance_inquiries";
+    assert!(records.execute(sql, ()).unwrap() > 0);
+    let error = consoles.get_checker(2).approve_order(order_id).await.unwrap_err();
+    assert!(error.message.contains("has caught 0.00 EUR"), "{error}");
 }
 
 /// Enters two lifts that each fit the hold, but not both. The ledger's refusal of a row is reported.
@@ -188,7 +173,7 @@ async fn check_refused_row(consoles: &Consoles, holds: [(AccountId, HoldId); 2])
 
 #[tokio::test(flavor = "multi_thread")]
 async fn executes_a_batch_once_and_refuses_a_seizure_of_missing_money() {
-    let consoles = &mut Consoles::start().await;
+    let consoles = &Consoles::start().await;
     let (first, second) = (consoles.register_customer(1).await, consoles.register_customer(2).await);
     let order_id = commit_batch(consoles, [first, second]).await;
     let [first_id, second_id] = [0, 2].map(|row_index| HoldId { order_id, row_index });

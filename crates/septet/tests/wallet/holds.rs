@@ -8,7 +8,7 @@ use septet_crypto::{Digest, OrderId};
 use septet_fixtures::{create_hold_row, create_lift_row, create_seizure_row};
 use septet_ledger::{
     Approvable as _, Approved, CaseReference, HoldId, Operation, Order, OrderAction, RowOutcome,
-    view::{FindHolds, GetHoldTotals, GetOrderOutcomes, HoldTotals, TypedQuery},
+    view::{FindHolds, GetHoldTotals, GetInquiryId, GetOrderOutcomes, HoldTotals, TypedQuery},
 };
 use septet_process::BankConnection;
 use serde_json::{Value, json};
@@ -78,9 +78,10 @@ async fn pays_above_a_hold_and_burns_what_the_court_has_received() {
     network.make_deposit(account, 50).await;
     wait_for_balance(&debtor, "0.50", json!("6.00")).await;
 
-    let version = run_query(&network, FindHolds(vec![account])).accounts[0].as_ref().unwrap().version;
-    let rows = vec![create_seizure_row(account, hold_id, version, 450)];
-    commit_action(&network, OrderAction::Seize { recipient: court_address.account_id, rows }).await;
+    let holds = run_query(&network, FindHolds(vec![account])).accounts.remove(0).unwrap();
+    let inquiry = run_query(&network, GetInquiryId(holds.held_since)).unwrap();
+    let rows = vec![create_seizure_row(account, hold_id, holds.version, 450)];
+    commit_action(&network, OrderAction::Seize { recipient: court_address.account_id, inquiry, rows }).await;
     wait_for_balance(&debtor, "0.50", json!("1.50")).await;
     let history = debtor.run_command(&["history"]).await;
     let seizures = history.as_array().unwrap().iter().filter(|row| row["kind"] == "seizure");

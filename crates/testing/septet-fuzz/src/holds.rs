@@ -21,7 +21,8 @@ static GENESIS: LazyLock<Genesis> = LazyLock::new(|| create_genesis(None));
 /// The valid rows of every list make an action.
 fn check_list(input: &[u8]) -> bool {
     let Ok(list) = HoldList::read(input, OrderKind::LiftHold, &GENESIS.currency) else { return false };
-    assert!(HoldTerms::LiftHold.build_action(list.rows.iter().map(|row| (row, Default::default(), 0))).is_some());
+    let rows = list.rows.iter().map(|row| (row, Default::default(), 0));
+    assert!(HoldTerms::LiftHold.build_action(rows, Default::default()).is_some());
     list.invalid_rows.is_empty()
 }
 

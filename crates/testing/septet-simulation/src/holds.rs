@@ -8,7 +8,7 @@ use septet_crypto::{AccountId, AccountKey, BankId};
 use septet_fixtures::{create_hold_row, create_lift_row, create_seizure_row};
 use septet_ledger::{
     AccountKind, HoldId, LedgerEntry, Operation, OrderAction, OrderEffect, RowOutcome,
-    view::{FindHolds, GetHoldTotals, HoldTotals},
+    view::{FindHolds, GetHoldTotals, GetInquiryId, HoldTotals},
 };
 
 use crate::{Clients, Cluster, clients::RETRY_DELAY, cluster::QUERY_TIMEOUT, operations::OperationKind};
@@ -36,16 +36,19 @@ impl Clients {
             self.create_order(OrderAction::Hold { is_urgent, rows: vec![create_hold_row(account, HELD_AMOUNT)] });
         let hold_id = HoldId { order_id: hold.compute_id(), row_index: 0 };
         self.commit_order(hold).await;
-        let version = loop {
+        let (version, inquiry) = loop {
             let validator = &self.cluster.validators[self.draw_bank().to_index()];
             let status = validator.run_query(FindHolds(vec![account]), QUERY_TIMEOUT).await;
-            if let Some(holds) = status.ok().and_then(|mut status| status.accounts.pop()?) {
-                break holds.version;
+            if let Some(holds) = status.ok().and_then(|mut status| status.accounts.pop()?)
+                && let Ok(Some(inquiry)) = validator.run_query(GetInquiryId(holds.held_since), QUERY_TIMEOUT).await
+            {
+                break (holds.version, inquiry);
             }
             self.cluster.context.sleep(RETRY_DELAY).await;
         };
         let rows = vec![create_seizure_row(account, hold_id, version, SEIZED_AMOUNT.get())];
-        let seize = || self.commit_order(self.create_order(OrderAction::Seize { recipient, rows: rows.clone() }));
+        let seize =
+            || self.commit_order(self.create_order(OrderAction::Seize { recipient, inquiry, rows: rows.clone() }));
         futures::join!(seize(), seize());
         let lift = self.create_order(OrderAction::LiftHold { rows: vec![create_lift_row(account, hold_id, Some(1))] });
         let settle_burn = self.settle_draft(burn, OperationKind::Burn(account, SEIZED_AMOUNT));

@@ -65,6 +65,7 @@ def read_committed_order(reader: Reader, genesis: Genesis) -> tuple[bytes, Field
         order["is_urgent"] = reader.read_variant("is_urgent", [0, 1]) == 1
     elif kind == "seize":
         order["court_account"] = reader.read_array(32)
+        reader.read_array(8 + 32)  # inquiry
     rows = reader.read_list(lambda reader: read_row(reader, kind))
     order_id = compute_hash("septet/order/v1", reader.get_bytes_since(start_offset))
     order["approving_banks"] = list(read_signatures(reader))

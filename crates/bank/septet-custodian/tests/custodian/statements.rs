@@ -381,13 +381,14 @@ fn shows_a_seizure_on_both_sides_and_opens_balances_at_a_hold() {
         commit_step(&mut model, Step { notes: vec![0], ..Step::default() });
         let (account, case_hash) = (debtor, Digest::default());
         let row = HoldRow { account, amount: Amount(500), priority: 0, expiry_ms: None, case_hash };
-        let (order_id, _) = commit_action(network, OrderAction::Hold { is_urgent: true, rows: vec![row] });
+        let (order_id, cutoff) = commit_action(network, OrderAction::Hold { is_urgent: true, rows: vec![row] });
+        let inquiry = network.ledger.run_query(GetInquiryId(cutoff)).unwrap();
         let hold_id = HoldId { order_id, row_index: 0 };
         let version = network.ledger.run_query(FindHolds(vec![debtor])).accounts[0].as_ref().unwrap().version;
         // The second order has a stale version, so its row is refused.
         let [(_, sequence), _] = [300, 100].map(|amount| {
             let row = SeizureRow { account, hold_id, version, amount: Amount(amount), case_hash };
-            commit_action(network, OrderAction::Seize { recipient: court, rows: vec![row] })
+            commit_action(network, OrderAction::Seize { recipient: court, inquiry, rows: vec![row] })
         });
         let credit =
             network.ledger.run_query(ListEntries { first_sequence: Sequence(sequence.0 + 2), max_count: 1 })[0].0;

@@ -2,8 +2,11 @@
 
 use super::view::{Answer, CertifiedView, ReadResult, check_item_count};
 use septet_ledger::{
-    Operation, OrderEffect, Sequence,
-    view::{CommittedOperation, CommittedOutcomes, FindHolds, GetHoldTotals, GetOrderOutcomes, HoldStatus, HoldTotals},
+    InquiryId, Operation, OrderEffect, Sequence,
+    view::{
+        CommittedOperation, CommittedOutcomes, FindHolds, GetHoldTotals, GetInquiryId, GetOrderOutcomes, HoldStatus,
+        HoldTotals,
+    },
 };
 
 impl Answer for FindHolds {
@@ -12,6 +15,12 @@ impl Answer for FindHolds {
         let (checkpoint, holds) = (&view.state.checkpoint, &view.state.extension.holds);
         let accounts = self.0.iter().map(|account| holds.get_account(account).cloned()).collect();
         Ok(HoldStatus { entry_count: checkpoint.entry_count, time_ms: checkpoint.time_ms, accounts })
+    }
+}
+
+impl Answer for GetInquiryId {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Option<InquiryId>> {
+        Ok(view.state.extension.holds.get_inquiry_id(self.0))
     }
 }
 

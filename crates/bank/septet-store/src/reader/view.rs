@@ -52,6 +52,7 @@ impl CertifiedView {
             Query::GetFreezeUpdate(query) => self.wrap_answer(query),
             Query::FindHolds(query) => self.wrap_answer(query),
             Query::GetHoldTotals(query) => self.wrap_answer(query),
+            Query::GetInquiryId(query) => self.wrap_answer(query),
             Query::GetOrderOutcomes(query) => self.wrap_answer(query),
             Query::ListFreezeChanges(query) => self.wrap_answer(query),
             Query::GetFreezeExcerpt(query) => self.wrap_answer(query),

@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, Amount, Digest};
 use septet_ledger::{
-    Currency, HoldId, HoldRow, LiftRow, Order, OrderAction, OrderKind, RowOutcome, SeizureRow, compute_case_hash,
+    Currency, HoldId, HoldRow, InquiryId, LiftRow, Order, OrderAction, OrderKind, RowOutcome, SeizureRow,
+    compute_case_hash,
 };
 use septet_table::Cell;
 use serde::{Deserialize, Serialize};
@@ -49,10 +50,15 @@ impl HoldTerms {
         }
     }
 
-    /// Returns the action for `rows`, each with its case hash and the version of its account.
+    /// Returns the action for `rows`, each with its case hash and the version of its account. Only a seizure uses
+    /// the versions and `inquiry`.
     ///
     /// Returns `None` if a row lacks a value that this kind needs.
-    pub fn build_action<'a>(self, rows: impl Iterator<Item = (&'a ListedRow, Digest, u64)>) -> Option<OrderAction> {
+    pub fn build_action<'a>(
+        self,
+        rows: impl Iterator<Item = (&'a ListedRow, Digest, u64)>,
+        inquiry: InquiryId,
+    ) -> Option<OrderAction> {
         Some(match self {
             Self::Hold { is_urgent } => {
                 let rows = rows.map(|(&ListedRow { account, amount, priority, expiry_ms, .. }, case_hash, _)| {
@@ -70,7 +76,7 @@ impl HoldTerms {
                 let rows = rows.map(|(&ListedRow { account, amount, hold_id, .. }, case_hash, version)| {
                     Some(SeizureRow { account, hold_id: hold_id?, version, amount: amount?, case_hash })
                 });
-                OrderAction::Seize { recipient: court_account, rows: rows.collect::<Option<_>>()? }
+                OrderAction::Seize { recipient: court_account, inquiry, rows: rows.collect::<Option<_>>()? }
             }
         })
     }

@@ -137,7 +137,7 @@ fn matches_only_an_order_with_the_rows_of_the_batch() {
         document_hash: Digest(Sha256::digest(&bytes).into()),
         details_hash: Digest::default(),
         approval_deadline_ms: 1,
-        action: terms.build_action(rows.into_iter()).unwrap(),
+        action: terms.build_action(rows.into_iter(), Default::default()).unwrap(),
     };
     let (rows, cases) = batch.match_order(&order).unwrap();
     let statuses = Vec::from_iter(rows.iter().map(|row| row.status));

@@ -38,7 +38,8 @@ impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
         let entries = self.read_page(items, |(), proven| Ok(Some(proven))).await?;
         let (
             Operation::Order(Approved {
-                content: Order { action: OrderAction::Seize { recipient, rows }, .. }, ..
+                content: Order { action: OrderAction::Seize { recipient, rows, .. }, .. },
+                ..
             }),
             Operation::Effect(OrderEffect::Outcomes { outcomes, .. }),
         ) = (&entries[0].operation, &entries[1].operation)

@@ -2,8 +2,10 @@
 //! the end of its block.
 
 use super::{LedgerState, state::require};
-use crate::{HoldId, HoldRow, LiftRow, Order, OrderAction, OrderEffect, Rejection, RowOutcome, RowRefusal, SeizureRow};
-use septet_crypto::{AccountId, Amount, OrderId};
+use crate::{
+    HoldId, HoldRow, InquiryId, LiftRow, Order, OrderAction, OrderEffect, Rejection, RowOutcome, RowRefusal, SeizureRow,
+};
+use septet_crypto::{AccountId, Amount, OrderId, hash_value};
 use std::sync::Arc;
 
 /// Most holds that expire in one block. The others follow in the next blocks.
@@ -28,7 +30,22 @@ impl LedgerState {
         require(!is_early, Rejection::QueuedHold)
     }
 
+    /// Rejects a seizure whose approvers have counted balances that this ledger may never have had.
+    pub(super) fn check_inquiry(&self, order: &Order) -> Result<(), Rejection> {
+        let OrderAction::Seize { inquiry, .. } = order.action else { return Ok(()) };
+        require(self.extension.holds.get_inquiry_id(inquiry.sequence) == Some(inquiry), Rejection::UnknownInquiry)
+    }
+
+    /// Records the next entry, which is the hold or balance order `order_id`.
+    pub(super) fn record_inquiry(&mut self, order_id: OrderId) {
+        // For a queued order, `ledger` lacks the entries of this block, which follow from `block_hash` and the time.
+        let history = (self.block_hash, self.checkpoint.time_ms, self.ledger.compute_root(), order_id);
+        let history_hash = hash_value("septet/inquiry-history/v1", &history);
+        self.extension.holds.add_inquiry(InquiryId { sequence: self.get_next_sequence(), history_hash });
+    }
+
     pub(super) fn add_holds(&mut self, order_id: OrderId, rows: &[HoldRow], is_urgent: bool) -> Vec<OrderEffect> {
+        self.record_inquiry(order_id);
         let (cutoff, time_ms) = (self.get_next_sequence(), self.checkpoint.time_ms);
         let (holds, freezes) = (&mut self.extension.holds, Arc::make_mut(&mut self.freezes));
         let add_hold = |(row, row_index): (&HoldRow, u32)| {

@@ -4,12 +4,12 @@
 
 use super::state::require;
 use crate::{
-    ApprovedOrder, HoldId, HoldRow, LiftRow, Rejection, RowRefusal, SeizureRow, Sequence,
+    ApprovedOrder, HoldId, HoldRow, InquiryId, LiftRow, Rejection, RowRefusal, SeizureRow, Sequence,
     view::{AccountHolds, ActiveHold, HoldTotals},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
-use septet_crypto::{AccountId, Amount, FREEZE_SHARD_COUNT, HeldAmounts, OrderId, get_freeze_shard_index};
+use septet_crypto::{AccountId, Amount, Digest, FREEZE_SHARD_COUNT, HeldAmounts, OrderId, get_freeze_shard_index};
 use std::{io, sync::Arc};
 
 /// Most active holds on one account.
@@ -29,6 +29,8 @@ pub struct HoldState {
     shard_counts: Arc<[u32; FREEZE_SHARD_COUNT]>,
     /// The queued routine holds, each with its index in the queue.
     queue: RedBlackTreeMapSync<OrderId, (u64, Arc<ApprovedOrder>)>,
+    /// The `history_hash` of each hold and balance order.
+    inquiries: RedBlackTreeMapSync<Sequence, Digest>,
     counters: HoldCounters,
 }
 
@@ -48,6 +50,7 @@ impl Default for HoldState {
             expiries: RedBlackTreeSetSync::new_sync(),
             shard_counts: Arc::new([0; FREEZE_SHARD_COUNT]),
             queue: RedBlackTreeMapSync::new_sync(),
+            inquiries: RedBlackTreeMapSync::new_sync(),
             counters: HoldCounters::default(),
         }
     }
@@ -62,6 +65,15 @@ impl HoldState {
     /// Returns the totals of all accounts.
     pub fn get_totals(&self) -> HoldTotals {
         self.counters.totals
+    }
+
+    /// Returns the id of the entry `sequence` if that is a hold or balance order.
+    pub fn get_inquiry_id(&self, sequence: Sequence) -> Option<InquiryId> {
+        self.inquiries.get(&sequence).map(|&history_hash| InquiryId { sequence, history_hash })
+    }
+
+    pub(super) fn add_inquiry(&mut self, InquiryId { sequence, history_hash }: InquiryId) {
+        self.inquiries.insert_mut(sequence, history_hash);
     }
 
     pub(super) fn get_amounts(&self, account: &AccountId) -> Option<HeldAmounts> {
@@ -219,15 +231,17 @@ impl HoldState {
 
 impl BorshSerialize for HoldState {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.counters, Vec::from_iter(&self.queue), Vec::from_iter(&self.accounts)).serialize(writer)
+        let (queue, inquiries) = (Vec::from_iter(&self.queue), Vec::from_iter(&self.inquiries));
+        (self.counters, queue, inquiries, Vec::from_iter(&self.accounts)).serialize(writer)
     }
 }
 
 impl BorshDeserialize for HoldState {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (counters, queue, accounts): (_, Vec<_>, Vec<(AccountId, AccountHolds)>) =
+        let (counters, queue, inquiries, accounts): (_, Vec<_>, Vec<_>, Vec<(AccountId, AccountHolds)>) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let mut state = Self { queue: queue.into_iter().collect(), ..Self::default() };
+        let mut state =
+            Self { queue: queue.into_iter().collect(), inquiries: inquiries.into_iter().collect(), ..Self::default() };
         for (account, holds) in accounts {
             for hold in &holds.holds {
                 hold.expiry_ms.inspect(|&expiry_ms| state.expiries.insert_mut((expiry_ms, account, hold.id)));

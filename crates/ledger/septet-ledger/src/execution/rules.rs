@@ -67,11 +67,9 @@ impl LedgerState {
             }
             OrderAction::Hold { is_urgent, rows } => return self.add_holds(order_id, rows, *is_urgent),
             OrderAction::LiftHold { rows } => return self.lift_holds(order_id, rows),
-            OrderAction::Seize { recipient, rows } => return self.seize_holds(order_id, *recipient, rows),
-            OrderAction::Reveal(_)
-            | OrderAction::Identify(_)
-            | OrderAction::Statement(_)
-            | OrderAction::Balances { .. } => {}
+            OrderAction::Seize { recipient, rows, .. } => return self.seize_holds(order_id, *recipient, rows),
+            OrderAction::Balances { .. } => self.record_inquiry(order_id),
+            OrderAction::Reveal(_) | OrderAction::Identify(_) | OrderAction::Statement(_) => {}
         }
         Vec::new()
     }
@@ -175,6 +173,7 @@ impl LedgerState {
         }
         require(origins[2..].iter().all(Option::is_some), Rejection::UnknownAccount)?;
         self.check_named_holds(&order.content)?;
+        self.check_inquiry(&order.content)?;
         if matches!(order.content.action, OrderAction::Hold { is_urgent: false, .. })
             && self.extension.holds.is_within_interval(self.checkpoint.time_ms, genesis.get_hold_interval_ms())
         {

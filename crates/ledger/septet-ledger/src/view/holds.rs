@@ -77,6 +77,10 @@ pub struct HoldStatus {
     pub accounts: Vec<Option<AccountHolds>>,
 }
 
+/// Asks for the id of the hold or balance order with this sequence number.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GetInquiryId(pub Sequence);
+
 /// Asks for the totals of all accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetHoldTotals;

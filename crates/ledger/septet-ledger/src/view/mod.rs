@@ -169,6 +169,7 @@ define_queries! {
     ListBookEntries -> BookPage,
     FindHolds -> HoldStatus,
     GetHoldTotals -> HoldTotals,
+    GetInquiryId -> Option<crate::InquiryId>,
     GetOrderOutcomes -> Option<CommittedOutcomes>,
     ListFreezeChanges -> Option<Vec<FreezeChange>>,
     GetNoteOperations -> Vec<PositionedOperation>,

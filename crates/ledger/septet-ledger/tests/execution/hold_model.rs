@@ -4,7 +4,7 @@
 
 use crate::{
     accounts::create_operation,
-    holds::{COURT, approve_action, create_bank, create_burn},
+    holds::{COURT, approve_action, create_bank, create_burn, create_seizure_action},
     memory_bank::MemoryBank,
 };
 use rand::{RngExt as _, SeedableRng as _, rngs::StdRng, seq::IndexedRandom as _};
@@ -115,7 +115,7 @@ impl Model {
                             state.compute_caught(&hold.id, Amount(sum), sequence).filter(|amount| amount.0 > 0)?;
                         Some(create_seizure_row(account, hold.id, state.version, caught.0))
                     }));
-                (!rows.is_empty()).then_some(OrderAction::Seize { recipient: derive_account(COURT), rows })?
+                (!rows.is_empty()).then(|| create_seizure_action(&self.bank, COURT, state.held_since, rows))?
             }
         })
     }

@@ -5,7 +5,7 @@ use septet_crypto::{AccountId, Amount, HeldAmounts, Note, Restriction, encode};
 use septet_fixtures::*;
 use septet_ledger::{
     AccountKind, HoldId, HoldRow, MAX_HOLD_ROWS, Operation, OrderAction, OrderEffect, Rejection, RowOutcome,
-    RowRefusal, RuleVersion, Sequence,
+    RowRefusal, RuleVersion, SeizureRow, Sequence,
     batch::MAX_BATCH_BYTES,
     execution::{MAX_ACCOUNT_HOLDS, MAX_SHARD_HOLDS, Outcome, list_outputs},
     view::{AccountHolds, HoldTotals},
@@ -40,9 +40,19 @@ fn create_lift(bank: &MemoryBank, account: AccountId, hold_id: HoldId, amount: O
 
 /// Names the account's current version.
 fn create_seizure(bank: &MemoryBank, account: AccountId, rows: &[(HoldId, u64)]) -> Operation {
-    let version = get_holds(bank, account).version;
+    let AccountHolds { version, held_since, .. } = get_holds(bank, account);
     let rows = rows.iter().map(|&(hold_id, amount)| create_seizure_row(account, hold_id, version, amount)).collect();
-    approve_action(bank, OrderAction::Seize { recipient: derive_account(COURT), rows })
+    approve_action(bank, create_seizure_action(bank, COURT, held_since, rows))
+}
+
+pub fn create_seizure_action(
+    bank: &MemoryBank,
+    recipient_index: u64,
+    inquiry_sequence: Sequence,
+    rows: Vec<SeizureRow>,
+) -> OrderAction {
+    let inquiry = bank.get_state().extension.holds.get_inquiry_id(inquiry_sequence).unwrap();
+    OrderAction::Seize { recipient: derive_account(recipient_index), inquiry, rows }
 }
 
 fn get_holds(bank: &MemoryBank, account: AccountId) -> AccountHolds {
@@ -165,7 +175,7 @@ fn rejects_malformed_orders_and_an_unregistered_recipient() {
         bank.assert_rejected(&order, Rejection::InvalidOrder);
     }
     let rows = vec![create_seizure_row(account, hold_id, get_holds(&bank, account).version, 1)];
-    let seizure = approve_action(&bank, OrderAction::Seize { recipient: derive_account(2), rows });
+    let seizure = approve_action(&bank, create_seizure_action(&bank, 2, get_holds(&bank, account).held_since, rows));
     bank.assert_rejected(&seizure, Rejection::UnknownAccount);
     bank.assert_accepted(&bank.create_registration(2));
     assert_eq!(commit_rows(&mut bank, &seizure), [Ok(1)]);
@@ -175,6 +185,39 @@ fn rejects_malformed_orders_and_an_unregistered_recipient() {
 
     let mut old_bank = MemoryBank::with_escrow_key(RuleVersion::V3);
     old_bank.assert_rejected(&create_hold(&old_bank, true, [create_hold_row(account, 1)]), Rejection::InactiveRule);
+}
+
+/// After a restart, the same inquiry commits at the same sequence number and time, but after another operation.
+#[test]
+fn rejects_a_seizure_whose_inquiry_a_restart_has_lost() {
+    for (is_hold, is_same_block) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut root, account) = (create_bank(), derive_account(1));
+        let hold_id = commit_hold(&mut root, create_hold_row(account, 500));
+        root.commit_block(30_000, Vec::new());
+        let inquiry = if is_hold {
+            create_hold(&root, true, [create_hold_row(account, 1)])
+        } else {
+            approve_action(&root, OrderAction::Balances { accounts: [account].into() })
+        };
+        let sequence = Sequence(root.get_state().checkpoint.entry_count + 1);
+        let [mut lost, mut restarted] = [0, 1].map(|index| {
+            let mut bank = root.restart_copy();
+            let mut operations = vec![create_operation(&bank, index, |_| {}), inquiry.clone()];
+            if !is_same_block {
+                bank.assert_accepted(&operations.remove(0));
+            }
+            assert_eq!(bank.commit_block(1, operations).outcomes.last(), Some(&Outcome::Accepted { sequence }));
+            bank.restart_copy()
+        });
+        assert_eq!(get_holds(&lost, account), get_holds(&restarted, account));
+        let rows = vec![create_seizure_row(account, hold_id, get_holds(&lost, account).version, 500)];
+        let seizure = approve_action(&lost, create_seizure_action(&lost, COURT, sequence, rows.clone()));
+        root.assert_rejected(&seizure, Rejection::UnknownInquiry);
+        restarted.assert_rejected(&seizure, Rejection::UnknownInquiry);
+        assert_eq!(commit_rows(&mut lost, &seizure), [Ok(500)]);
+        let seizure = approve_action(&restarted, create_seizure_action(&restarted, COURT, sequence, rows));
+        assert_eq!(commit_rows(&mut restarted, &seizure), [Ok(500)]);
+    }
 }
 
 #[test]
@@ -303,7 +346,8 @@ fn measure_blocks_with_many_held_accounts() {
             create_seizure_row(account, HoldId { order_id, row_index }, get_holds(&bank, account).version, 5)
         };
         let rows = accounts.iter().zip(0..22_000).map(to_row).collect();
-        let seizure = approve_action(&bank, OrderAction::Seize { recipient: derive_account(COURT), rows });
+        let seizure =
+            approve_action(&bank, create_seizure_action(&bank, COURT, get_holds(&bank, accounts[0]).held_since, rows));
         let seizure_time = measure_block(&mut bank, 1, vec![seizure]);
         let measure_burn = |index: u64| {
             let burn = create_burn(&bank, round << 32 | index, accounts[index as usize], 5);

@@ -12,7 +12,7 @@ use septet_escrow::ResultPublicKey;
 use septet_evidence::holds::{RowStatus, SignedBatch, list_order_rows};
 use septet_ledger::{
     HoldId, OrderAction, OrderKind, compute_revocation_id,
-    view::{FindOperations, OperationStatus},
+    view::{FindOperations, GetInquiryId, OperationStatus},
 };
 use septet_messages::console::Proposal;
 use tokio::{task::block_in_place, time::Instant};
@@ -99,7 +99,8 @@ impl Holds {
 
     /// Succeeds if every row of the seizure `order_id` takes at most what its hold has caught at the row's version.
     ///
-    /// A success is stored. It stays true, because the ledger refuses a row whose account has another version by then.
+    /// A success is stored. It stays true, because the ledger refuses a row whose account has another version by then,
+    /// and an order whose inquiry a restart has lost.
     pub async fn check_seizure(self: &Arc<Self>, order_id: OrderId, timeout: Duration) -> Result<()> {
         let (records, key) = (&self.storage.records, [order_id.to_string()]);
         let sql = "SELECT 1 FROM checked_seizures WHERE order_id = ?";
@@ -107,10 +108,18 @@ impl Holds {
             return Ok(());
         }
         let order = self.order_store.load_proposal(order_id)?.proposal.order;
-        let OrderAction::Seize { rows, .. } = &order.action else { return Ok(()) };
+        let OrderAction::Seize { inquiry, rows, .. } = &order.action else { return Ok(()) };
         // Without the newest holds and balance orders, a valid row could be reported as invalid.
         self.ledger.confirm_current_ledger().await?;
+        require!(
+            self.ledger.query_ledger(GetInquiryId(inquiry.sequence)).await? == Some(*inquiry),
+            InvalidTargets,
+            "the ledger lacks the balance inquiry that the seizure names as entry {}",
+            inquiry.sequence
+        );
         let mut accounts = self.query_holds(rows.iter().map(|row| row.account).collect()).await?;
+        // The order stays valid if a restart loses a later inquiry.
+        accounts.values_mut().for_each(|held| held.limit_inquiries(inquiry.sequence));
         self.add_balances(&mut accounts, timeout).await?;
         check_decrypted(&accounts)?;
         let mut failures = rows.iter().filter_map(|row| {

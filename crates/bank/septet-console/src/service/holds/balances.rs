@@ -14,8 +14,8 @@ use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{AccountId, Amount, OrderId, encode};
 use septet_evidence::{Collector, Recipient};
 use septet_ledger::{
-    BankAction, HoldId, LedgerEntry, Order, OrderKind, Sequence,
-    view::{AccountHolds, FindHolds, MAX_QUERY_ITEMS},
+    BankAction, HoldId, InquiryId, LedgerEntry, Order, OrderKind, Sequence,
+    view::{AccountHolds, FindHolds, GetInquiryId, MAX_QUERY_ITEMS},
 };
 use tokio::time::{Instant, timeout_at};
 
@@ -67,7 +67,7 @@ struct Inquiry {
 /// A held account, as one checkpoint has it.
 pub(super) struct HeldAccount {
     pub holds: AccountHolds,
-    /// The checkpoint's number of entries.
+    /// The checkpoint's number of entries, or fewer if later inquiries must not count.
     entry_count: u64,
     /// It lies between the account's version and the checkpoint, so the version was in force at its entry.
     inquiry: Option<Inquiry>,
@@ -97,6 +97,11 @@ impl HeldAccount {
             expiry_ms: hold.expiry_ms,
             caught: self.find_caught_amount(&hold.id).filter(|_| can_view_caught),
         })
+    }
+
+    /// Makes [`Holds::add_balances`] ignore the inquiries after `sequence`.
+    pub fn limit_inquiries(&mut self, sequence: Sequence) {
+        self.entry_count = self.entry_count.min(sequence.0.saturating_add(1));
     }
 
     fn get_pending_inquiry(&self) -> Option<&Inquiry> {
@@ -134,6 +139,14 @@ impl Holds {
             }));
         }
         Ok(held_accounts)
+    }
+
+    /// Returns the newest inquiry that has a balance of `accounts`, which a seizure must name.
+    pub(super) async fn query_newest_inquiry(&self, accounts: &HeldAccounts) -> Result<Option<InquiryId>> {
+        let sequences = accounts.values().filter_map(|held| Some(held.inquiry.as_ref()?.sequence));
+        let Some(sequence) = sequences.max() else { return Ok(None) };
+        let inquiry = self.ledger.query_ledger(GetInquiryId(sequence)).await?;
+        Ok(Some(inquiry.ok_or_else(|| anyhow::anyhow!("entry {sequence} is not a hold or balance order"))?))
     }
 
     /// Adds the balances to `accounts`. Those that are not decrypted within `timeout` stay pending.

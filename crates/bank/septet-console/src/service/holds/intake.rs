@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::Connection;
 use septet_crypto::{AccountId, OrderId, encode};
 use septet_evidence::holds::{HoldList, HoldTerms, RowCase, SignedBatch, VerifiedBatch};
-use septet_ledger::{OrderAction, OrderKind};
+use septet_ledger::{InquiryId, OrderAction, OrderKind};
 use tokio::task::block_in_place;
 
 use super::{Holds, approval::check_decrypted, balances::MAX_BALANCE_WAIT, to_input_error};
@@ -40,6 +40,13 @@ impl ProposedList {
     }
 }
 
+/// The state of the ledger against which a seizure's amounts were checked.
+#[derive(Default)]
+struct SeizureBasis {
+    versions: BTreeMap<AccountId, u64>,
+    inquiry: InquiryId,
+}
+
 fn read_terms(request: &OrderRequest) -> Result<HoldTerms> {
     Ok(match (request.kind, request.court_account) {
         (OrderKind::Hold, _) => HoldTerms::Hold { is_urgent: request.is_urgent },
@@ -66,17 +73,19 @@ impl Holds {
             )),
             _ => Ok(()),
         });
-        let versions = match terms {
+        let mut basis = SeizureBasis::default();
+        match terms {
             HoldTerms::Hold { .. } => self.check_new_holds(&mut list, request.allow_unregistered).await?,
             HoldTerms::LiftHold => self.check_lifts(&mut list).await?,
-            HoldTerms::Seize { court_account } => self.check_seizures(&mut list, court_account).await?,
-        };
+            HoldTerms::Seize { court_account } => basis = self.check_seizures(&mut list, court_account).await?,
+        }
         let rows = list.rows.iter().map(|row| {
             let case =
                 batch.as_ref().map_or_else(|| RowCase::from_public_case(&case_number), |batch| batch.derive_case(row));
-            (row, case.compute_hash(), versions.get(&row.account).copied().unwrap_or_default())
+            (row, case.compute_hash(), basis.versions.get(&row.account).copied().unwrap_or_default())
         });
-        let action = terms.build_action(rows).ok_or_else(|| anyhow::anyhow!("a checked row lacks a value"))?;
+        let action =
+            terms.build_action(rows, basis.inquiry).ok_or_else(|| anyhow::anyhow!("a checked row lacks a value"))?;
         Ok((action, list))
     }
 
@@ -99,8 +108,7 @@ impl Holds {
         Ok(Some(batch))
     }
 
-    /// Like the other two checks, it returns the versions of the accounts that the rows must name.
-    async fn check_new_holds(&self, list: &mut HoldList, allow_unregistered: bool) -> Result<BTreeMap<AccountId, u64>> {
+    async fn check_new_holds(&self, list: &mut HoldList, allow_unregistered: bool) -> Result<()> {
         let accounts = Vec::from_iter(list.rows.iter().map(|row| row.account));
         let (mut statuses, now_ms) = (self.ledger.query_accounts(&accounts).await?.into_iter(), get_ledger_time_ms());
         list.retain_rows(|row| {
@@ -112,10 +120,10 @@ impl Holds {
                 Ok(())
             }
         });
-        Ok(BTreeMap::new())
+        Ok(())
     }
 
-    async fn check_lifts(&self, list: &mut HoldList) -> Result<BTreeMap<AccountId, u64>> {
+    async fn check_lifts(&self, list: &mut HoldList) -> Result<()> {
         let accounts = self.query_holds(list.rows.iter().map(|row| row.account).collect()).await?;
         list.retain_rows(|row| {
             let mut holds = accounts.get(&row.account).into_iter().flat_map(|held| &held.holds.holds);
@@ -125,14 +133,10 @@ impl Holds {
             let is_covered = row.amount.is_none_or(|amount| amount <= remaining_amount);
             is_covered.then_some(()).ok_or(format!("the amount exceeds the {remaining_text} that remain of the hold"))
         });
-        Ok(BTreeMap::new())
+        Ok(())
     }
 
-    async fn check_seizures(
-        self: &Arc<Self>,
-        list: &mut HoldList,
-        court_account: AccountId,
-    ) -> Result<BTreeMap<AccountId, u64>> {
+    async fn check_seizures(self: &Arc<Self>, list: &mut HoldList, court_account: AccountId) -> Result<SeizureBasis> {
         let is_registered =
             self.ledger.query_accounts(&[court_account]).await?.iter().all(|status| status.is_registered);
         require!(is_registered, InvalidInput, "no bank has registered the court's account {court_account}");
@@ -147,7 +151,8 @@ impl Holds {
             versions.insert(row.account, version);
             Ok(())
         });
-        Ok(versions)
+        // Without an inquiry no row remains, and the order is invalid.
+        Ok(SeizureBasis { versions, inquiry: self.query_newest_inquiry(&accounts).await?.unwrap_or_default() })
     }
 
     /// Returns those of `accounts` that have an active hold.

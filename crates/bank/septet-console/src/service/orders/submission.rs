@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use rusqlite::Connection;
 use septet_crypto::{OrderId, Signature};
 use septet_ledger::{
-    ApprovedOrder, Operation, OrderAction, OrderKind, Rejection,
+    ApprovedOrder, Operation, OrderAction, Rejection,
     view::{FindOperations, GetCourtKeys, OperationStatus},
 };
 use septet_link::EncodedRequest;
@@ -62,10 +62,6 @@ impl Orders {
             if let Some(order) = self.assemble_order(order_id)? {
                 if let OrderAction::Unfreeze { freeze_order_id } = order.content.action {
                     self.check_lift_submission(freeze_order_id).await?;
-                }
-                if order.content.get_kind() == OrderKind::Seize {
-                    // An approver has the result stored, unless a restart may have lost the money that it counted.
-                    self.holds.check_seizure(order_id, MIN_DEFERRAL).await?;
                 }
                 let delay = MIN_DEFERRAL + DEFERRAL_PER_BYTE * borsh::object_length(&order)? as u32;
                 deferral =

@@ -85,9 +85,7 @@ impl OrderQueue {
                 review.unregistered_count = statuses.iter().filter(|status| !status.is_registered).count();
                 review.still_frozen_count = statuses.iter().filter(has_other_freeze).count();
             }
-            OrderKind::Seize
-                if (order.is_open() || order.status == OrderStatus::Approved) && order.target_error.is_none() =>
-            {
+            OrderKind::Seize if order.is_open() && order.target_error.is_none() => {
                 let result = self.holds.check_seizure(order.order_id, SEIZURE_CHECK_WAIT).await;
                 (review.is_seizure_confirmed, review.seizure_error) =
                     (result.is_ok(), result.err().map(|error| error.message));
