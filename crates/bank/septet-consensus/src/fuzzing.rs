@@ -1,6 +1,6 @@
 //! The private format of the consensus log, for `septet-fuzz` and the tests of its migration.
 
 pub use crate::log::{
-    Record, VoteState,
+    LogStatus, Record, VoteState,
     segments::{SegmentWriter, decode_frames, encode_frame},
 };

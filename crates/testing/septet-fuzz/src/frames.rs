@@ -2,7 +2,7 @@
 
 use rand::RngExt as _;
 use rand_chacha::ChaCha8Rng;
-use septet_consensus::fuzzing::{self as consensus_log, Record, VoteState};
+use septet_consensus::fuzzing::{self as consensus_log, LogStatus, Record, VoteState};
 use septet_crypto::{decode, encode};
 use septet_ledger::batch::{Batch, BatchHeader};
 use septet_link::fuzzing::{MAX_FRAGMENT_SIZE, reassemble_records};
@@ -97,9 +97,14 @@ fn generate_consensus_segment(rng: &mut ChaCha8Rng) -> Vec<u8> {
 
 /// Only a record that replaces the state can lower the finalized view, and the replayed state can be logged again.
 fn check_consensus_records(input: &[u8]) -> bool {
-    // A restart consent of version 0.3.0 is written back in the current format, so only that encoding is canonical.
     let Ok(records) = decode::<Vec<Record>>(input) else { return false };
-    assert!(decode_canonical::<Vec<Record>>(&encode(&records)).is_some());
+    // A restart consent of version 0.3.0 has only its epoch, and is written back in the current format.
+    let may_have_old_consent = records.iter().any(|record| {
+        let (Record::State(state) | Record::StateV1(state)) = record else { return false };
+        matches!(&state.status, LogStatus::Sealed(consent) if consent.time_ms == 0 && consent.signed_restart.is_none())
+    });
+    let canonical_input = if may_have_old_consent { &encode(&records) } else { input };
+    assert!(decode_canonical::<Vec<Record>>(canonical_input).is_some());
     let mut state = VoteState::default();
     for record in records {
         let replaces_state = matches!(record, Record::State(_) | Record::StateV1(_));
