@@ -140,7 +140,7 @@ fn seize_money(consoles: &Consoles, debtor: AccountId, recipient: AccountId) -> 
     let rows = vec![create_hold_row(debtor, 5_000)];
     let hold_id =
         HoldId { order_id: commit_action(consoles, OrderAction::Hold { is_urgent: true, rows }), row_index: 0 };
-    let find_inquiry = async |connection: septet_config::BankConnection| {
+    let find_inquiry = async |connection: septet_process::BankConnection| {
         let holds = connection.validator.run_query(FindHolds(vec![debtor]), TIMEOUT).await?.accounts.remove(0);
         let cutoff = holds.expect("this bank has acknowledged the hold").held_since;
         Ok(connection.validator.run_query(GetInquiryId(cutoff), TIMEOUT).await?.unwrap())

@@ -372,6 +372,21 @@ fn releases_only_what_the_custodian_has_traced_for_a_committed_order() {
     });
 }
 
+/// Only the proposer's console refuses such a period, and the balances at the order's entry are outside it.
+#[test]
+fn traces_nothing_for_a_period_that_starts_after_the_order() {
+    run_test(async |network| {
+        let mut model = start_model(network, 1, 6).await;
+        model.commit_step(&network.ledger.get_state(), Step { notes: vec![0], ..Step::default() });
+        let start_ms = network.ledger.get_state().checkpoint.time_ms + DAY_MS;
+        let scope = create_scope(&model.account_ids, start_ms, start_ms + DAY_MS);
+        let (order_id, _) = commit_action(network, OrderAction::Statement(scope));
+        let bundle = collect_statement(network, order_id).await.0.bundle;
+        let statement = bundle.verify(model.ledger.get_committees()).unwrap().statement;
+        assert_eq!((statement.accounts[0].opening_balance, bundle.shares.len()), (None, 0));
+    });
+}
+
 #[test]
 fn shows_a_seizure_on_both_sides_and_opens_balances_at_a_hold() {
     run_test(async |network| {

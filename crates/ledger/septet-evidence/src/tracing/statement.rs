@@ -235,7 +235,8 @@ impl Statement {
     pub const LIMITS: &[&str] = &[
         "An incoming payment, a deposit or the proceeds of a seizure are missing from the rows and the balances until the \
          account's wallet has absorbed them, which it may put off until it pays. The statement has those that were absorbed \
-         before the order and by the end of the month after the period.",
+         before the order and by the end of the month after the period. If the accounts made more than 500,000 operations \
+         in that time, it has those that the earliest operations of each subaccount absorbed.",
         "Payments that the account made with a wallet of version 0.3.0 or earlier are missing, as is the money that such \
          a wallet has spent or still holds.",
         "Money that was received before the period and absorbed within it appears as earlier funds or in the opening \

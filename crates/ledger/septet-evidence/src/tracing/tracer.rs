@@ -3,7 +3,7 @@
 //! Every entry is verified against a certified checkpoint. The validator is trusted only for the absence of a key from
 //! its index, and for the entry to which a position of the note tree belongs.
 
-use super::tags::Chain;
+use super::tags::{Chain, ChainPrefix};
 use super::trace::{
     Credit, Debit, MonthTracingKeys, Opening, Trace, TracedNote, TracedOperation, TracedState, TracingTargets,
 };
@@ -28,8 +28,8 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-/// Most operations that the accounts of one statement may have from the period's start to the end of the traced months.
-/// It also limits the notes of the period that they absorb. Both bound the memory of custodians and consoles.
+/// Most operations that the accounts of one statement may have within the period. It also limits the notes of the
+/// period that they absorb, and the later operations that are searched for such notes. These limits bound the memory of custodians and consoles.
 pub const MAX_TRACED_OPERATIONS: u64 = 500_000;
 /// This many sweeps fit in one answer, which a validator reads from its archive within the timeout of a query.
 const PAGE_SIZE: usize = 2_048;
@@ -41,13 +41,17 @@ const QUERY_RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A statement that exceeds [`MAX_TRACED_OPERATIONS`]. No retry succeeds.
 #[derive(Clone, Copy, Debug, thiserror::Error)]
 #[error(
-    "the accounts have {0} operations or incoming payments in the period and the month after it, and the limit for one \
+    "the accounts have {0} operations or incoming payments in the period, and the limit for one \
      statement is {MAX_TRACED_OPERATIONS}; enter several orders with fewer accounts or shorter periods"
 )]
 pub struct TooManyOperations(pub u64);
 
 /// Returns the months for which `order` releases tracing keys: a statement's, or else all up to the order.
 pub fn list_traced_months(order: &VerifiedOrder, schedule: &MonthSchedule) -> Vec<Month> {
+    // The last states before such a period would be those at the order, whose balances are not the period's.
+    if order.get_statement_scope().is_some_and(|scope| scope.start_ms > order.get_entry().time_ms) {
+        return Vec::new();
+    }
     let times_ms = order.get_statement_scope().map_or(0..u64::MAX, StatementScope::compute_traced_times);
     schedule.list_months_within(&(times_ms.start..times_ms.end.min(order.get_entry().time_ms)))
 }
@@ -120,8 +124,8 @@ impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
             Trace { targets, initial_states, operations: Vec::new(), late_notes: Vec::new(), seizures: Vec::new() };
         let Some(scope) = scope else { return Ok(trace) };
 
-        let indexes =
-            Vec::from_iter(earlier_prefixes.iter().zip(&prefixes).map(|(earlier, all)| earlier.length..all.length));
+        let period_prefixes = self.find_prefixes(&chains, period.end).await?;
+        let indexes = select_indexes(&earlier_prefixes, &period_prefixes, &prefixes)?;
         let absorptions = self.read_chains(&chains, indexes).await?;
         let notes = self.read_notes(&absorptions, &period).await?;
         let times_ms = scope.start_ms..scope.end_ms;
@@ -149,9 +153,6 @@ impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
 
     /// Reads the operations of each chain that have its element of `indexes`.
     async fn read_chains(&self, chains: &[Chain], indexes: Vec<Range<u64>>) -> Result<Vec<Absorption>> {
-        check_count(
-            indexes.iter().map(|indexes| indexes.end.saturating_sub(indexes.start)).fold(0, u64::saturating_add),
-        )?;
         let operations =
             chains.iter().zip(indexes).flat_map(|(chain, indexes)| indexes.map(move |index| (chain, index)));
         let operations = Vec::from_iter(operations);
@@ -254,6 +255,30 @@ fn check_count(count: u64) -> Result<(), TooManyOperations> {
     if count <= MAX_TRACED_OPERATIONS { Ok(()) } else { Err(TooManyOperations(count)) }
 }
 
+/// Returns the indexes to read in each chain, given its prefixes before the period's start, its end and the order.
+///
+/// No choice of the period excludes the operations after it, so their number must not fail a statement. If they exceed
+/// [`MAX_TRACED_OPERATIONS`], the longest chains are truncated to equal shares of what the others leave.
+fn select_indexes(
+    before_start: &[ChainPrefix],
+    before_end: &[ChainPrefix],
+    before_order: &[ChainPrefix],
+) -> Result<Vec<Range<u64>>, TooManyOperations> {
+    let subtract_lengths =
+        |(longer, shorter): (&ChainPrefix, &ChainPrefix)| longer.length.saturating_sub(shorter.length);
+    check_count(before_end.iter().zip(before_start).map(subtract_lengths).fold(0, u64::saturating_add))?;
+    let mut later_counts = Vec::from_iter((0..).zip(before_order.iter().zip(before_end).map(subtract_lengths)));
+    later_counts.sort_by_key(|&(_, count)| count);
+    let mut indexes = Vec::from_iter(before_start.iter().zip(before_end).map(|(start, end)| start.length..end.length));
+    let mut remaining_count = MAX_TRACED_OPERATIONS;
+    for (&(chain_index, count), chain_count) in later_counts.iter().zip((1..=later_counts.len()).rev()) {
+        let count = count.min(remaining_count / chain_count as u64);
+        indexes[chain_index].end += count;
+        remaining_count -= count;
+    }
+    Ok(indexes)
+}
+
 fn list_chains(keys: &BTreeMap<Month, MonthTracingKeys>) -> Vec<Chain> {
     let mut chains = Vec::new();
     for (&month, keys) in keys {
@@ -321,5 +346,29 @@ fn find_credit(operation: &Operation, output_index: u64) -> Option<Credit> {
             let (escrow, _) = operation.to_proven_body()?.get_escrow().filter(|_| output_index == 1)?;
             Some(Credit::Payment(escrow.into()))
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Each element of `lengths` has those of one chain before the period's start, its end and the order.
+    fn select_from_lengths(lengths: &[[u64; 3]]) -> Result<Vec<Range<u64>>, u64> {
+        let [start, end, order] = [0, 1, 2].map(|index| {
+            Vec::from_iter(lengths.iter().map(|lengths| ChainPrefix { length: lengths[index], last_sequence: None }))
+        });
+        select_indexes(&start, &end, &order).map_err(|TooManyOperations(count)| count)
+    }
+
+    #[test]
+    fn fails_only_for_the_operations_within_the_period() {
+        assert_eq!(select_from_lengths(&[[5, 7, 400_007], [0, 0, 100_000]]), Ok(vec![5..400_007, 0..100_000]));
+        assert_eq!(
+            select_from_lengths(&[[5, 7, 9_000_000], [0, 3, 13], [0, 0, 600_000], [4, 4, 4]]),
+            Ok(vec![5..250_002, 0..13, 0..249_995, 4..4])
+        );
+        assert_eq!(select_from_lengths(&[[1, 500_000, 500_000], [0, 1, 2]]), Ok(vec![1..500_000, 0..2]));
+        assert_eq!(select_from_lengths(&[[0, 500_000, 500_000], [0, 1, 2]]), Err(500_001));
     }
 }
