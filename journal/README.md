@@ -73,6 +73,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | File | Subject |
 |---|---|
 | [holds](holds.md) | How batches of holds and seizures reach the ledger, the freeze tree and the wallet. |
+| [holds-review](holds-review.md) | What a review of holds, seizures and statements found, and which attacks failed. |
 | [execution-speed](execution-speed.md) | How a validator executes and stores 100,000 payments/s. |
 | [validator-data-path](validator-data-path.md) | How payment bodies move through the validator. |
 | [index-shards](index-shards.md) | How the nullifier index moves to other machines of a bank. |
