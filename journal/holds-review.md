@@ -31,6 +31,11 @@ The test covers the selection of indexes, not a ledger of that size. A statement
 Only the proposer's console refused a period that starts in the future. With five approvals of such an order, custodians released the tracing keys of the current month and the balances at the order.
 Such an order now has no traced month.
 
+## A custodian attested an incomplete trace
+
+A custodian took the traced months from its cached key state. If that lacked a month of the order, it attested a trace without that month's operations. With three such custodians, a faulty recipient could
+have built a valid bundle that omits payments. A custodian now compares the months with its validator's current schedule before it traces.
+
 ## Attacks that failed
 
 | Attack | Why it fails |
@@ -49,8 +54,6 @@ Such an order now has no traced month.
 
 - An account can force a court to split a period, by making 500,000 operations within it.
 - A wallet that finds a collision of 127 bits between one of its future tags and one of its nullifiers, at about 2⁶⁴ hashes, can stall its statement or hide a subaccount's balance. That only lowers a seizure.
-- A custodian traces with its cached key state. If a late key completes just before an order, it can attest a trace without the new month until it refreshes that state. An honest console asks for the complete trace,
-  but a faulty recipient could collect the incomplete one if three honest custodians lag at once. This was not reproduced.
 
 ## Changed tests
 

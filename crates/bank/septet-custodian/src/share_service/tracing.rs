@@ -7,7 +7,7 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, Month, OrderId, QUORUM, Signature};
 use septet_escrow::{SealedChunk, SignedShareChunk};
-use septet_evidence::{MonthTracingKeys, TraceChunk, Tracer, TracingTargets, list_traced_months};
+use septet_evidence::{MonthTracingKeys, TraceChunk, Tracer, TracingTargets, fetch_month_keys, list_traced_months};
 use septet_link::{Environment, run_blocking};
 use septet_messages::custodian::{CustodianResponse, ShareRefusal, TraceChunkId, TraceRequest, TraceStep};
 use septet_messages::validator::ValidatorClient;
@@ -142,12 +142,21 @@ impl<E: Environment> Call<'_, E> {
         Ok(())
     }
 
+    /// Fails if the cached key state lacks a month of the order, so that a trace would omit that month's operations.
+    async fn check_months(&self, targets: &TracingTargets) -> Result<(), ShareRefusal> {
+        let ShareService { validator, settings, .. } = &**self.service;
+        let certified = fetch_month_keys(validator, &settings.committees).await.map_err(refuse_for_ledger)?;
+        let months = list_traced_months(&self.authorized.order, &certified.month_keys.schedule);
+        targets.has_months(&months).then_some(()).ok_or(ShareRefusal::EpochUnavailable)
+    }
+
     async fn obtain_result(&self, targets: &TracingTargets) -> Result<&(Signature, Vec<TraceChunk>), ShareRefusal> {
         let trace_accounts = async {
             let keys = self.group.keys.lock().clone();
             if !targets.list_months().eq(keys.keys().copied()) {
                 return Err(ShareRefusal::TracingKeysMissing);
             }
+            self.check_months(targets).await?;
             let trace = self.get_tracer().trace_accounts(targets.clone(), &keys).await.map_err(refuse_for_ledger)?;
             self.group.keys.lock().clear();
             let (order_id, signing_key) = (self.authorized.order.get_id(), self.service.settings.signing_key.clone());

@@ -372,6 +372,38 @@ fn releases_only_what_the_custodian_has_traced_for_a_committed_order() {
     });
 }
 
+#[test]
+fn attests_no_trace_under_a_key_state_that_lacks_a_month_of_the_order() {
+    run_test(async |network| {
+        let mut model = start_model(network, 1, 7).await;
+        model.commit_step(&network.ledger.get_state(), Step { notes: vec![0], ..Step::default() });
+        network.wait_for_shares(1..=7, 0).await;
+        // The custodian of bank 4 notices no further change of the key state.
+        *network.faults.edit_answer.write() = Some(Box::new(|bank, query, answer| {
+            if bank == get_bank(4) && matches!(query, Query::GetStatus(_)) {
+                *answer = Err(QueryError::NotCertified);
+            }
+        }));
+        advance_time(network, 400 * DAY_MS).await;
+        model.commit_step(&network.ledger.get_state(), Step::default());
+        let (order_id, _) =
+            commit_action(network, OrderAction::Statement(create_scope(&model.account_ids, 0, u64::MAX)));
+        let bundle = collect_statement(network, order_id).await.0.bundle;
+
+        let call_custodian = async |step| {
+            let (recipient, epoch) = (ShareRecipient::CallingBank, KeyEpoch(0));
+            let request = TraceRequest { order_id, recipient, epoch, group_index: 0, step };
+            network.call_custodian(1, 4, CustodianRequest::Trace(request)).await
+        };
+        let order = bundle.verify(model.ledger.get_committees()).unwrap().order;
+        let months = septet_evidence::list_traced_months(&order, &bundle.keys.month_keys.schedule);
+        for (month, shares) in months.into_iter().zip(&bundle.shares) {
+            call_custodian(TraceStep::StoreKeys(month, shares.clone().try_into().unwrap())).await;
+        }
+        assert_eq!(call_custodian(TraceStep::Attest).await, CustodianResponse::Refusal(ShareRefusal::EpochUnavailable));
+    });
+}
+
 /// Only the proposer's console refuses such a period, and the balances at the order's entry are outside it.
 #[test]
 fn traces_nothing_for_a_period_that_starts_after_the_order() {

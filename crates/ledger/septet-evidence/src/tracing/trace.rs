@@ -137,6 +137,11 @@ impl TracingTargets {
         self.build_chunk(TraceChunkId::Tracing(month), &points).filter(|_| self.months.contains(&month))
     }
 
+    /// Returns whether the targets were found for exactly `months`.
+    pub fn has_months(&self, months: &[Month]) -> bool {
+        self.months == months
+    }
+
     /// Lists the months that have a chunk.
     pub fn list_months(&self) -> impl Iterator<Item = Month> {
         self.months.iter().copied().filter(|month| self.list_openings(*month).next().is_some())
