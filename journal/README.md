@@ -126,6 +126,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [wallet-driver](wallet-driver.md) | The store, the loop and the prover around that core. |
 | [wallet-importer](wallet-importer.md) | How a wallet migrates from the first circuit. |
 | [shop-server](shop-server.md) | The long-running wallet of a shop. |
+| [shop-integration](shop-integration.md) | Scoped tokens, cancellations, webhooks and the checkout page of a shop. |
 | [private-reads](private-reads.md) | Why wallets read the ledger from three banks at once. |
 
 ## The wallet of the first circuit

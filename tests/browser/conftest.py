@@ -44,17 +44,6 @@ def consoles(shared_consoles: Consoles) -> Iterator[Consoles]:
 @pytest.fixture(scope="session")
 def references(network: Network) -> list[str]:
     """Fund wallets 1 to 4 at banks 1 to 4, make PAYMENTS, and return their references."""
-
-    def fund_wallet(number: int) -> None:
-        wallet = network.run_wallet_command(number, "init", "--home-bank", number)
-        command = ["customer", "--credentials", network.get_credentials_path(number, "maker")]
-        identity = [f"--name=Customer {number}", f"--identity-number=ID-{number}", "--date-of-birth=1990-01-31"]
-        address = f"--address==SUM({number}) <b>Sample Street</b>"
-        network.run_command(*command, "register", "--account-key", wallet["account_key"], *identity, address)
-        network.run_command(*command, "deposit", "--account", wallet["account_id"], "--amount=5000", "--reference=1")
-        network.run_wallet_command(number, "register")
-        network.run_wallet_command(number, "sync")
-
     with ThreadPoolExecutor() as executor:
-        list(executor.map(fund_wallet, range(1, 5)))
+        list(executor.map(network.fund_wallet, range(1, 5), range(1, 5)))
     return [network.make_payment(*payment) for payment in PAYMENTS]

@@ -4,6 +4,7 @@ import os
 import re
 from datetime import datetime, timedelta
 from pathlib import Path
+from typing import Any
 
 import pyotp
 from axe_playwright_python.sync_playwright import Axe
@@ -28,7 +29,10 @@ class Consoles:
 
     def open_anonymous_page(self, bank: int) -> Page:
         base_url = self.network.read_credentials(bank, "maker")["console_url"]
-        context = self.browser.new_context(base_url=base_url, viewport={"width": 1280, "height": 720})
+        return self.create_page(base_url=base_url, viewport={"width": 1280, "height": 720})
+
+    def create_page(self, **context_options: Any) -> Page:
+        context = self.browser.new_context(**context_options)
         context.set_default_timeout(TIMEOUT_MS)
         page = context.new_page()
         page.on("pageerror", lambda error: self.errors.append(error.message))

@@ -39,13 +39,16 @@ class Network:
     def genesis_path(self) -> Path:
         return self.directory / "devnet" / "genesis.json"
 
-    def run_command(self, *arguments: object) -> Any:
-        """Run `septet --json` with `arguments` and return its result. Raise RuntimeError if it fails."""
-        environment = os.environ | {
+    def get_environment(self) -> dict[str, str]:
+        return os.environ | {
             "SEPTET_DEVNET_DIRECTORY": str(self.directory / "devnet"),
             "SEPTET_NETWORK": str(self.directory / "devnet" / "network.json"),
             "SEPTET_WALLET_PASSPHRASE": "browser test passphrase",
         }
+
+    def run_command(self, *arguments: object) -> Any:
+        """Run `septet --json` with `arguments` and return its result. Raise RuntimeError if it fails."""
+        environment = self.get_environment()
         command = [os.environ["SEPTET_BINARY"], "--json", *map(str, arguments)]
         process = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
         if process.returncode != 0:
@@ -76,6 +79,18 @@ class Network:
 
     def get_account_id(self, number: int) -> str:
         return str(self.run_wallet_command(number, "show")["account_id"])
+
+    def fund_wallet(self, number: int, bank: int, reference: str = "1") -> None:
+        """Create and register a wallet with a balance of 5000."""
+        wallet = self.run_wallet_command(number, "init", "--home-bank", bank)
+        command = ["customer", "--credentials", self.get_credentials_path(bank, "maker")]
+        identity = [f"--name=Customer {number}", f"--identity-number=ID-{number}", "--date-of-birth=1990-01-31"]
+        address = f"--address==SUM({number}) <b>Sample Street</b>"
+        self.run_command(*command, "register", "--account-key", wallet["account_key"], *identity, address)
+        deposit = ["--account", wallet["account_id"], "--amount=5000", f"--reference={reference}"]
+        self.run_command(*command, "deposit", *deposit)
+        self.run_wallet_command(number, "register")
+        self.run_wallet_command(number, "sync")
 
     def make_payment(self, payer: int, payee: int, amount: str) -> str:
         """Pay between two wallets with a real proof, and return the payment reference."""

@@ -9,7 +9,7 @@ use zeroize::Zeroizing;
 /// The files that make their directory a wallet or a console's backup.
 const MARKER_NAMES: [&str; 2] = ["wallet.bin", "backup.json"];
 /// The other files in such a directory, or at the top of a bank's.
-const STATE_NAMES: [&str; 8] = [
+const STATE_NAMES: [&str; 9] = [
     "bank.toml",
     "committees.bin",
     "connection.json",
@@ -18,6 +18,7 @@ const STATE_NAMES: [&str; 8] = [
     "network.json",
     "shop-token",
     "wallet.lock",
+    "webhook-secret",
 ];
 const BANK_DIRECTORY_NAMES: [&str; 4] = ["console", "data", "parameters", "secrets"];
 /// The starts of a key, a key backup and a PEM file.

@@ -15,7 +15,7 @@ use septet_config::files;
 use septet_wallet::{LOCK_FILE_NAME, RECORDS_FILE_NAME, SEED_FILE_NAME};
 use zeroize::Zeroizing;
 
-use crate::{DATABASE_FILE_NAME, TOKEN_FILE_NAME, database::open_connection};
+use crate::{DATABASE_FILE_NAME, TOKEN_FILE_NAME, WEBHOOK_SECRET_FILE_NAME, database::open_connection};
 
 /// They are read after the wallet's records, so that the network file has every committee that those have used.
 const FILE_NAMES: [&str; 4] = ["network.json", "connection.json", TOKEN_FILE_NAME, SEED_FILE_NAME];
@@ -177,7 +177,8 @@ impl Backup {
             self.copied_version = Some(version);
         }
         fs::remove_dir_all(staging_directory)?;
-        for name in FILE_NAMES {
+        let has_webhook_secret = self.source_directory.join(WEBHOOK_SECRET_FILE_NAME).try_exists()?;
+        for name in has_webhook_secret.then_some(WEBHOOK_SECRET_FILE_NAME).into_iter().chain(FILE_NAMES) {
             let (path, content) = (self.directory.join(name), files::read_file(&self.source_directory.join(name))?);
             let content = Zeroizing::new(content);
             if fs::read(&path).map(Zeroizing::new).ok().as_ref() != Some(&content) {

@@ -17,12 +17,13 @@ pub(crate) const MIGRATIONS: [&str; 3] =
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 const MAX_QUEUED_OPERATIONS: usize = 1024;
 /// It exceeds the number of the shop's statements.
-const STATEMENT_CACHE_CAPACITY: usize = 64;
+const STATEMENT_CACHE_CAPACITY: usize = 96;
 
 /// Sends an operation's result, given that of the commit.
 type Reply = Box<dyn FnOnce(Result<()>)>;
 type Operation = Box<dyn FnOnce(&mut Transaction<'_>) -> Reply + Send>;
 
+#[derive(Clone)]
 pub(crate) struct Database {
     sender: mpsc::Sender<Operation>,
     /// The failure of the disk or the file that has ended the database's thread.

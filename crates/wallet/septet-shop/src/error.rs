@@ -21,8 +21,10 @@ pub type Result<T, E = ApiError> = std::result::Result<T, E>;
 pub enum ErrorCode {
     InvalidInput,
     Unauthenticated,
+    Forbidden,
     NotFound,
     IdConflict,
+    AlreadyPaid,
     ExcessRefund,
     PossibleDuplicate,
     WithdrawalsDisabled,
@@ -73,9 +75,9 @@ impl IntoResponse for ApiError {
         let (status, header) = match self.code {
             ErrorCode::InvalidInput => (StatusCode::BAD_REQUEST, None),
             ErrorCode::Unauthenticated => (StatusCode::UNAUTHORIZED, Some([(header::WWW_AUTHENTICATE, "Bearer")])),
-            ErrorCode::WithdrawalsDisabled => (StatusCode::FORBIDDEN, None),
+            ErrorCode::Forbidden | ErrorCode::WithdrawalsDisabled => (StatusCode::FORBIDDEN, None),
             ErrorCode::NotFound => (StatusCode::NOT_FOUND, None),
-            ErrorCode::IdConflict | ErrorCode::ExcessRefund | ErrorCode::PossibleDuplicate => {
+            ErrorCode::IdConflict | ErrorCode::AlreadyPaid | ErrorCode::ExcessRefund | ErrorCode::PossibleDuplicate => {
                 (StatusCode::CONFLICT, None)
             }
             ErrorCode::StorageFailure => (StatusCode::INTERNAL_SERVER_ERROR, None),

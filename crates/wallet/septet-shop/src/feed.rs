@@ -29,7 +29,9 @@ fn store_event(shop: &Shop, connection: &Connection, restarts: &[Restart], event
     match event {
         FeedEvent::Recorded(entry) if is_lost(restarts, entry.get_reference(), entry.get_time_ms()) => {}
         FeedEvent::Recorded(HistoryEntry::Received(payment)) if payment.kind == ReceivedKind::Payment => {
-            if let Some(id) = insert_payment(connection, payment)? {
+            let restart_count = restarts.iter().filter(|restart| restart.time_ms <= payment.time_ms).count();
+            shop.webhooks.signal.notify_one();
+            if let Some(id) = insert_payment(connection, payment, restart_count)? {
                 // The payment is durable in the wallet, and each start copies the feed before it serves a call. So a
                 // paid request need not wait for this transaction's syncs.
                 let request = load_request(connection, &id, 0)?;
@@ -53,11 +55,13 @@ fn store_event(shop: &Shop, connection: &Connection, restarts: &[Restart], event
 impl Shop {
     pub fn announce_transfer(&self, id: &str) {
         self.topics.announce_change(&Topic::Transfer(id.to_owned()), None);
+        self.webhooks.signal.notify_one();
     }
 
     fn announce_loss(&self) {
         self.topics.announce_all_changes();
         self.payer_signal.notify_one();
+        self.webhooks.signal.notify_one();
     }
 
     /// Returns when the database has all events that the wallet had before this call.

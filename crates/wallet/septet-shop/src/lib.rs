@@ -1,4 +1,4 @@
-//! A long-running wallet for shops, with a local HTTP API. `docs/shop.md` is its manual.
+//! A long-running wallet for shops, with an HTTP API. `docs/shop.md` is its manual.
 //!
 //! Its parts run independently, so that none waits for another's proofs or network requests:
 //!
@@ -7,6 +7,7 @@
 //! - `feed` copies the wallet's events to the database.
 //! - `search` finds at the banks what the mailboxes have not delivered, and puts the payments in ledger order.
 //! - `payer` pays the refunds and withdrawals.
+//! - `webhooks` delivers the queued events.
 
 mod api;
 mod backup;
@@ -21,23 +22,27 @@ mod search;
 mod state;
 mod token;
 mod topics;
+mod webhooks;
 
 use std::{convert::Infallible, net::SocketAddr, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result, ensure};
-use septet_http::{HttpLimits, HttpServer};
+use septet_http::{HttpLimits, HttpServer, TlsIdentity};
 use septet_ledger::Beneficiary;
 use septet_wallet::{SearchCursor, Wallet, WalletError};
 use tokio::task::JoinSet;
 
-pub use self::token::TOKEN_FILE_NAME;
 use self::{
     backup::Backup,
     database::Database,
-    records::{cursors::load_cursor, requests::list_earlier_requests},
+    records::{
+        cursors::load_cursor, events::enable_events, requests::list_earlier_requests, tokens::delete_foreign_tokens,
+    },
     state::Shop,
-    token::Token,
+    token::TokenHash,
+    webhooks::{Endpoint, deliver_events},
 };
+pub use self::{token::TOKEN_FILE_NAME, webhooks::WEBHOOK_SECRET_FILE_NAME};
 
 const DATABASE_FILE_NAME: &str = "shop.sqlite";
 const DATABASE_KEY_PURPOSE: &str = "shop-database";
@@ -49,34 +54,43 @@ const CONNECTIONS_PER_LONG_POLL: usize = 2;
 pub struct ShopServer {
     shop: Arc<Shop>,
     server: HttpServer,
-    token: Token,
+    endpoint: Option<Endpoint>,
     backup: Option<Backup>,
 }
 
 impl ShopServer {
     /// Opens the shop of `wallet`, which is in `directory`. Withdrawals go to `beneficiary`, and need one.
+    /// An `address` that is not a loopback address needs `tls`.
     pub fn open(
         wallet: Wallet,
         directory: &Path,
         address: SocketAddr,
+        tls: Option<TlsIdentity>,
         beneficiary: Option<Beneficiary>,
     ) -> Result<Self> {
         ensure!(
-            address.ip().is_loopback(),
-            "the API has no TLS, so its address must be a loopback address, not {address}"
+            tls.is_some() || address.ip().is_loopback(),
+            "{address} is not a loopback address, so it needs --tls-certificate and --tls-key"
         );
         let mut limits = HttpLimits { max_connections: MAX_CONNECTIONS, ..HttpLimits::default() };
         limits.drain_timeout += Duration::from_secs(api::MAX_WAIT_SECONDS);
-        let server = HttpServer::bind(address, None, limits)?;
+        let server = HttpServer::bind(address, tls, limits)?;
         let database =
             Database::open(&directory.join(DATABASE_FILE_NAME), &wallet.derive_file_key(DATABASE_KEY_PURPOSE))?;
         let max_long_poll_count = server.get_max_connections() / CONNECTIONS_PER_LONG_POLL;
+        let main_token_hash = TokenHash::open_main_token(directory)?;
         Ok(Self {
-            shop: Arc::new(Shop::new(database, wallet, beneficiary, max_long_poll_count)),
+            shop: Arc::new(Shop::new(database, wallet, beneficiary, main_token_hash, max_long_poll_count)),
             server,
-            token: Token::open(directory)?,
+            endpoint: None,
             backup: None,
         })
+    }
+
+    /// Makes [`Self::run`] send events to `url`, signed with the secret in `directory`, the shop's own.
+    pub fn enable_webhooks(&mut self, directory: &Path, url: &str) -> Result<()> {
+        self.endpoint = Some(Endpoint::open(directory, url)?);
+        Ok(())
     }
 
     /// Copies the shop in `directory` to `backup_directory`, and makes [`Self::run`] keep that copy current.
@@ -97,19 +111,25 @@ impl ShopServer {
     /// Serves until `stop_signal` completes, a file cannot be written or the account turns out to be unregistered.
     /// Ending the process instead is as safe.
     pub async fn run(self, stop_signal: impl Future<Output = ()>) -> Result<()> {
-        let Self { shop, server, token, backup } = self;
+        let Self { shop, server, endpoint, backup } = self;
         let (backup_stop_sender, backup_stop_receiver) = std::sync::mpsc::channel();
         let backup_task = tokio::task::spawn_blocking(move || backup.map(|backup| backup.run(&backup_stop_receiver)));
         let serve = async {
+            if endpoint.is_some() {
+                shop.database.run_operation(enable_events).await?;
+            }
             prepare_shop(&shop).await?;
             let mut tasks = JoinSet::new();
+            if let Some(endpoint) = endpoint {
+                tasks.spawn(deliver_events(shop.database.clone(), endpoint, shop.webhooks.clone()));
+            }
             tasks.spawn(run_wallet(shop.clone()));
             tasks.spawn(feed::follow_feed(shop.clone()));
             tasks.spawn(search::search_periodically(shop.clone()));
             tasks.spawn(payer::pay_transfers(shop.clone()));
             tokio::select! {
                 Some(result) = tasks.join_next() => anyhow::Ok(result??),
-                never = server.serve(api::create_router(shop.clone(), token)) => Ok(never),
+                never = server.serve(api::create_router(shop.clone())) => Ok(never),
             }
         };
         let result = tokio::select! {
@@ -125,6 +145,8 @@ impl ShopServer {
 
 /// Brings the database and the wallet up to date with each other, without the network.
 async fn prepare_shop(shop: &Arc<Shop>) -> Result<()> {
+    let main_token_hash = shop.main_token_hash;
+    shop.database.run_operation(move |connection| delete_foreign_tokens(connection, main_token_hash)).await?;
     shop.cancel_outdated_withdrawals().await?;
     let load_state = |connection: &_| {
         let requests = list_earlier_requests(connection, load_cursor::<SearchCursor>(connection)?.time_ms)?;

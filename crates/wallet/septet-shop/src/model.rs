@@ -1,7 +1,10 @@
 //! The API's bodies. Amounts are in minor units, and times are the ledger's, in Unix milliseconds.
 
-use serde::{Deserialize, Serialize};
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize, Serializer};
 use utoipa::ToSchema;
+use zeroize::Zeroizing;
 
 /// The largest amount, which is the largest integer that every JSON parser keeps exact.
 pub const MAX_MINOR_UNITS: u64 = (1 << 53) - 1;
@@ -27,14 +30,15 @@ fn get_default_lifetime() -> u64 {
 }
 
 /// `paid` is final, and means that the payments add up to the amount or more. An `underpaid` or `expired` request can
-/// still be paid by a payer that started in time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
+/// still be paid by a payer that started in time, and so can a `cancelled` one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum RequestStatus {
     Open,
     Underpaid,
     Paid,
     Expired,
+    Cancelled,
 }
 
 /// A payment request of the shop.
@@ -52,6 +56,16 @@ pub struct Request {
     pub received_minor_units: u64,
     /// The sum of the request's pending and paid refunds.
     pub refunded_minor_units: u64,
+    /// Whether the shop has cancelled the request. It stays true if a payment arrives after all.
+    pub is_cancelled: bool,
+    /// The path of the page for the customer, which needs no token.
+    pub checkout_path: String,
+}
+
+/// Requests in the order of their issue.
+#[derive(Clone, Debug, Serialize, ToSchema)]
+pub struct RequestPage {
+    pub requests: Vec<Request>,
 }
 
 /// A committed payment to the shop.
@@ -173,6 +187,10 @@ pub struct Status {
     pub synced_time_ms: Option<u64>,
     /// The failure of the wallet's last attempt to sync, pay or merge. It tries again.
     pub error: Option<Failure>,
+    /// The number of webhook events that the receiver has not acknowledged, counted up to 10,000.
+    pub pending_event_count: usize,
+    /// The failure of the last attempt to deliver a webhook.
+    pub webhook_error: Option<String>,
 }
 
 impl Status {
@@ -185,4 +203,84 @@ impl Status {
         let causes = Vec::from_iter(restore.into_iter().chain(self.error.as_ref().map(|error| error.message.clone())));
         if causes.is_empty() { "the wallet is busy".to_owned() } else { causes.join("; ") }
     }
+}
+
+/// `sell` issues, reads and cancels requests. `refund` and `withdraw` start and read those transfers. `read` allows every
+/// GET except that of the tokens.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Deserialize, Serialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Scope {
+    Sell,
+    Read,
+    Refund,
+    Withdraw,
+}
+
+/// A scoped token.
+#[derive(Clone, Debug, Deserialize, Serialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Token {
+    /// The caller's name for the token, of up to 128 bytes.
+    pub id: String,
+    pub scopes: BTreeSet<Scope>,
+}
+
+/// A new scoped token.
+#[derive(Serialize, ToSchema)]
+pub struct CreatedToken {
+    pub id: String,
+    pub scopes: BTreeSet<Scope>,
+    /// The bearer token. The shop stores only its hash.
+    #[serde(serialize_with = "serialize_secret")]
+    #[schema(value_type = String)]
+    pub secret: Zeroizing<String>,
+}
+
+fn serialize_secret<S: Serializer>(secret: &str, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(secret)
+}
+
+/// The scoped tokens, ordered by id.
+#[derive(Serialize, ToSchema)]
+pub struct TokenList {
+    pub tokens: Vec<Token>,
+}
+
+/// A payment to the shop, before it has a position in the list of payments.
+#[derive(Serialize, ToSchema)]
+pub struct PaymentEvent {
+    pub reference: String,
+    pub time_ms: u64,
+    pub minor_units: u64,
+    pub memo: String,
+    pub request_id: Option<String>,
+}
+
+/// The type of an event, and its object at the time of the event.
+#[derive(Serialize, ToSchema)]
+#[serde(tag = "type", content = "data")]
+pub enum EventData {
+    #[serde(rename = "request.paid")]
+    RequestPaid(Request),
+    #[serde(rename = "payment.received")]
+    PaymentReceived(PaymentEvent),
+    #[serde(rename = "payment.lost")]
+    PaymentLost(PaymentEvent),
+    #[serde(rename = "refund.paid")]
+    RefundPaid(Transfer),
+    #[serde(rename = "refund.failed")]
+    RefundFailed(Transfer),
+    #[serde(rename = "withdrawal.paid")]
+    WithdrawalPaid(Transfer),
+    #[serde(rename = "withdrawal.failed")]
+    WithdrawalFailed(Transfer),
+}
+
+/// The body of a webhook, which is signed by the Standard Webhooks specification.
+#[derive(Serialize, ToSchema)]
+pub struct Event {
+    /// The ledger's time of the payment, or the local time of the failure, in ISO 8601.
+    pub timestamp: String,
+    #[serde(flatten)]
+    pub data: EventData,
 }

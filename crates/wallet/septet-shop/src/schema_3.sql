@@ -15,10 +15,15 @@ CREATE TABLE new_requests (
     -- The part of `received_minor_units` whose payments have a `list_index`.
     listed_minor_units INTEGER NOT NULL DEFAULT 0,
     -- NULL, unless an earlier version issued the request. If it is 1, no other copy has issued the same tag.
-    is_recorded INTEGER
+    is_recorded INTEGER,
+    is_cancelled INTEGER NOT NULL DEFAULT 0,
+    -- The secret in the path of its checkout page. SQLite's generator is ChaCha20 with a key from the operating system.
+    checkout_id TEXT NOT NULL UNIQUE DEFAULT (lower(hex(randomblob(16))))
 ) STRICT;
-INSERT INTO new_requests SELECT id, tag, NULL, uri, minor_units, memo, expires_in_seconds, expiry_seconds,
-    received_minor_units, received_minor_units, is_recorded FROM requests;
+INSERT INTO new_requests (id, tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds, received_minor_units,
+    listed_minor_units, is_recorded)
+SELECT id, tag, uri, minor_units, memo, expires_in_seconds, expiry_seconds, received_minor_units,
+    received_minor_units, is_recorded FROM requests ORDER BY rowid;
 DROP TABLE requests;
 ALTER TABLE new_requests RENAME TO requests;
 CREATE INDEX unpaid_requests ON requests (expiry_seconds, tag) WHERE received_minor_units < minor_units;
@@ -54,5 +59,27 @@ CREATE INDEX refund_payments_by_group ON refund_payments (sale_group, time_ms);
 
 -- How far the shop has read its wallet and the ledger. The values are in Borsh.
 CREATE TABLE cursors (name TEXT PRIMARY KEY, value BLOB NOT NULL) STRICT;
+
+CREATE TABLE tokens (
+    id TEXT PRIMARY KEY,
+    hash BLOB NOT NULL UNIQUE,
+    -- The hash of the main token that has created it.
+    issuer_hash BLOB NOT NULL,
+    -- A JSON array.
+    scopes TEXT NOT NULL
+) STRICT;
+
+-- The webhook events that the receiver has not acknowledged.
+CREATE TABLE events (
+    id TEXT PRIMARY KEY,
+    -- The reference of the payment, or the URI of the request, that the event reports as paid.
+    subject TEXT,
+    body TEXT NOT NULL,
+    failure_count INTEGER NOT NULL DEFAULT 0,
+    -- The time of the next attempt, in milliseconds since the server's start.
+    due_time_ms INTEGER NOT NULL DEFAULT 0
+) STRICT;
+CREATE INDEX events_by_due_time ON events (due_time_ms);
+CREATE INDEX events_by_subject ON events (subject);
 
 PRAGMA user_version = 3;

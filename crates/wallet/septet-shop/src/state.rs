@@ -1,27 +1,38 @@
 //! What the API and the shop's tasks share.
 
 use std::{
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::{Duration, SystemTime},
 };
 
 use parking_lot::Mutex;
 use septet_ledger::Beneficiary;
 use septet_wallet::{FeedCursor, Wallet, WalletError};
-use tokio::sync::{Notify, SetOnce};
+use tokio::sync::{Notify, Semaphore, SetOnce};
 
-use crate::{clock::LocalTime, database::Database, model::Status, topics::Topics};
+use crate::{
+    clock::LocalTime, database::Database, model::Status, token::TokenHash, topics::Topics, webhooks::WebhookState,
+};
 
 /// The age from which the last search at the banks makes the shop not ready.
 const MAX_SYNC_AGE: Duration = Duration::from_secs(30);
 /// Stands for no limit, and fits every client's integers.
 const RESERVED_REQUEST_COUNT: usize = i32::MAX as usize;
+/// Checkout pages need no token, so they get only one in this many long polls.
+const LONG_POLLS_PER_CHECKOUT: usize = 4;
 
 pub struct Shop {
     pub database: Database,
     pub wallet: Wallet,
     pub beneficiary: Option<Beneficiary>,
+    pub main_token_hash: TokenHash,
     pub topics: Topics,
+    /// A checkout page waits for a change only with a permit.
+    pub checkout_permits: Semaphore,
+    pub webhooks: Arc<WebhookState>,
     /// Tells the payer that a transfer may have become pending.
     pub payer_signal: Notify,
     /// The end of the wallet's events that the database has. It is locked while further ones are stored.
@@ -44,6 +55,7 @@ impl Shop {
         database: Database,
         wallet: Wallet,
         beneficiary: Option<Beneficiary>,
+        main_token_hash: TokenHash,
         max_long_poll_count: usize,
     ) -> Self {
         Self {
@@ -51,6 +63,9 @@ impl Shop {
             wallet,
             beneficiary,
             topics: Topics::new(max_long_poll_count),
+            main_token_hash,
+            checkout_permits: Semaphore::new(max_long_poll_count / LONG_POLLS_PER_CHECKOUT),
+            webhooks: Arc::default(),
             payer_signal: Notify::new(),
             feed_cursor: Default::default(),
             first_sync: SetOnce::new(),
@@ -67,6 +82,7 @@ impl Shop {
         local_time.is_some_and(|time| time.measure_duration(LocalTime::now()) < MAX_SYNC_AGE)
     }
 
+    /// Returns the status without that of the webhooks.
     pub async fn read_status(&self) -> Result<Status, WalletError> {
         let backlog = self.wallet.read_backlog().await?;
         let (status, currency) = (self.wallet.get_status(), &self.wallet.get_genesis().currency);
@@ -88,6 +104,7 @@ impl Shop {
             restore_remaining_output_count: is_restoring.then_some(backlog.unread_output_count as u64),
             synced_time_ms: self.synced_time.lock().map(|(time_ms, _)| time_ms),
             error: error.as_ref().map(Into::into),
+            ..Status::default()
         })
     }
 

@@ -5,14 +5,15 @@ use crate::common::{TIMEOUT, retry_until_ok, wait_until};
 use crate::network::Network;
 use crate::timing::format_percentiles;
 use crate::traffic::{Traffic, create_note_output, set_output};
-use crate::user::User;
+use crate::user::{User, get_text};
+use axum::{Json, Router};
 use futures::{StreamExt as _, future::join_all, stream};
 use septet_ledger::{OutputNote, ProvenOperation, view::CommittedOperation};
 use septet_mailbox::{Message, Notice, Receipt};
 use septet_mailbox_client::MailboxClient;
 use septet_oblivious::{Discovery, ObliviousClient, RelayOptions, get_time_ms};
-use serde_json::json;
-use std::{sync::Arc, time::Duration};
+use serde_json::{Value, json};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until};
 
 /// The time that a customer takes to pay, which keeps many requests open.
@@ -40,7 +41,13 @@ struct Customers<'a> {
     hosts: MailboxClient,
 }
 
-impl Customers<'_> {
+impl<'a> Customers<'a> {
+    async fn create(network: &'a Network) -> Self {
+        let discovery = Discovery::from_network(&network.devnet.network).unwrap().unwrap();
+        let hosts = MailboxClient::new(ObliviousClient::new(discovery, RelayOptions::new(None).unwrap()));
+        Self { network, traffic: Arc::new(network.create_traffic().await), hosts }
+    }
+
     async fn simulate_operations(&self, outputs: Vec<Option<OutputNote>>) -> Vec<ProvenOperation> {
         let traffic = self.traffic.clone();
         tokio::task::spawn_blocking(move || traffic.simulate_operations(&outputs, set_output)).await.unwrap()
@@ -184,9 +191,7 @@ async fn measure_sales() {
     let network = Network::start().await;
     let (merchant, customer) =
         tokio::join!(User::create_direct(&network, 0, None), User::create_direct(&network, 1_000_000, None));
-    let discovery = Discovery::from_network(&network.devnet.network).unwrap().unwrap();
-    let hosts = MailboxClient::new(ObliviousClient::new(discovery, RelayOptions::new(None).unwrap()));
-    let customers = Customers { network: &network, traffic: Arc::new(network.create_traffic().await), hosts };
+    let customers = Customers::create(&network).await;
     let start_shop = async |label: &str, id: usize| {
         let start = Instant::now();
         let shop = Shop::start_wrapped(&merchant, &taskset).await;
@@ -228,4 +233,41 @@ async fn measure_sales() {
         () = measure => {}
         () = customers.run_other_payments(read_setting("SEPTET_OTHER_RATE", 1_000)) => {}
     }
+}
+
+/// Times the webhook `request.paid` from the response of a call that waits for the same request.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a measurement; run it with --ignored --nocapture"]
+async fn measure_webhooks() {
+    let (seconds, rate) = (read_setting("SEPTET_SHOP_SECONDS", 20), read_setting("SEPTET_SHOP_RATE", 20));
+    let (sender, mut receiver) = tokio::sync::mpsc::unbounded_channel();
+    let record_event = async move |Json(event): Json<Value>| {
+        if event["type"] == "request.paid" {
+            sender.send((get_text(&event["data"]["id"]), Instant::now())).ok();
+        }
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, Router::new().fallback(record_event)).into_future());
+    let network = Network::start().await;
+    let (merchant, customers) = tokio::join!(User::create_direct(&network, 0, None), Customers::create(&network));
+    let mut command = Shop::create_command(&merchant, "DE02120300000000202051");
+    command.args(["--webhook-url", &url]);
+    let shop = Shop::start_command(command).await;
+    shop.wait_for_sync().await;
+    let run_sale = async |index: u32| {
+        let id = index.to_string();
+        shop.create_note(index as usize).await;
+        let (_, paid_time) =
+            tokio::join!(customers.run_sale(&shop, index as usize, CUSTOMER_DELAY), shop.wait_for_sale(&id));
+        (id, paid_time)
+    };
+    let mut paid_times =
+        HashMap::<_, _>::from_iter(run_schedule(seconds * rate, Duration::from_secs(1) / rate, run_sale).await);
+    let mut latencies = Vec::new();
+    while !paid_times.is_empty() {
+        let (id, time) = receiver.recv().await.unwrap();
+        latencies.extend(paid_times.remove(&id).map(|paid_time| time - paid_time));
+    }
+    println!("from paid to the webhook: {}", format_percentiles(latencies));
 }

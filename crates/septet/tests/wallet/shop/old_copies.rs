@@ -260,3 +260,33 @@ async fn accepts_records_that_are_newer_than_the_database() {
     let page = shop.get_object(&format!("payments?after={cursor}&wait_seconds=120")).await;
     assert_eq!(page["payments"][0]["reference"], payment["reference"]);
 }
+
+/// A copy checks a refund against its sale once. Here another copy refunds the sale before that refund commits.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "both copies have refunded the whole sale")]
+async fn known_issue_two_copies_refund_a_sale_once() {
+    let network = Network::start().await;
+    let (merchant, customer) = tokio::join!(User::create(&network, 5_000), User::create(&network, 10_000));
+    let create_terms = async |minor_units: u64| {
+        let payee = customer.create_request(&(minor_units / 100).to_string(), "").await;
+        json!({ "request_id": "sale", "payee": payee, "minor_units": minor_units })
+    };
+    let shop = Shop::start(&merchant).await;
+    shop.complete_sale("sale", 1_000, &customer).await;
+    shop.kill_process().await;
+    let second_copy = merchant.create_backup();
+    let shop = Shop::start(&merchant).await;
+    // It completes the revocation that follows a crash, so the next submission is the refund.
+    assert_eq!(shop.run_transfer("refunds/1", &create_terms(100).await).await["status"], "paid");
+    shop.intercept_refund(&merchant, "refunds/2", &create_terms(900).await).await;
+    let first_copy = merchant.create_backup();
+
+    merchant.restore_backup(&second_copy);
+    let shop = Shop::start(&merchant).await;
+    assert_eq!(shop.run_transfer("refunds/3", &create_terms(900).await).await["status"], "paid");
+    shop.kill_process().await;
+    merchant.restore_backup(&first_copy);
+    let shop = Shop::start(&merchant).await;
+    wait_until("the refund ends", async || shop.wait_for_status("refunds/2").await["status"] != "pending").await;
+    assert_eq!(shop.get_object("refunds/2").await["status"], "failed", "both copies have refunded the whole sale");
+}

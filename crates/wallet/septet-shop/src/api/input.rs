@@ -28,6 +28,10 @@ pub fn check_range(name: &str, value: u64, range: RangeInclusive<u64>) -> Result
     range.contains(&value).then_some(()).ok_or_else(create_error)
 }
 
+pub fn check_id(id: &str) -> Result<()> {
+    check_range("the length of the id", id.len() as u64, 1..=MAX_ID_BYTES)
+}
+
 pub fn check_amount(minor_units: u64) -> Result<()> {
     check_range("minor_units", minor_units, 1..=MAX_MINOR_UNITS)
 }
@@ -48,7 +52,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Id {
 
     async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self> {
         let Path(id) = Path::<String>::from_request_parts(parts, state).await.map_err(create_input_error)?;
-        check_range("the length of the id", id.len() as u64, 1..=MAX_ID_BYTES).map(|()| Self { id })
+        check_id(&id).map(|()| Self { id })
     }
 }
 

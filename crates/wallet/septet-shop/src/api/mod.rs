@@ -1,5 +1,7 @@
-//! The routes, their authentication and their OpenAPI document.
+//! The routes and their OpenAPI document.
 
+mod access;
+mod checkout;
 mod input;
 mod sales;
 mod transfers;
@@ -8,11 +10,9 @@ use std::sync::Arc;
 
 use axum::{
     Json, Router,
-    extract::{DefaultBodyLimit, Request, State},
-    http::header::AUTHORIZATION,
-    middleware::{Next, from_fn_with_state},
-    response::Response,
-    routing::get,
+    extract::{DefaultBodyLimit, State},
+    middleware::from_fn_with_state,
+    routing::{delete, get, post},
 };
 use utoipa::{
     OpenApi,
@@ -22,9 +22,9 @@ use utoipa::{
 pub use self::input::MAX_WAIT_SECONDS;
 use crate::{
     error::{ApiError, ErrorCode, Result},
-    model::Status,
+    model::{Event, Status},
+    records::events::count_pending_events,
     state::Shop,
-    token::{TOKEN_FILE_NAME, Token},
 };
 
 const MAX_BODY_BYTES: usize = 16 << 10;
@@ -36,19 +36,24 @@ type ShopState = State<Arc<Shop>>;
     info(
         title = "Septet shop API",
         version = "1",
-        description = "The local API of `septet wallet serve`. Amounts are in minor units, and times are the ledger's."
+        description = "The API of `septet wallet serve`. Amounts are in minor units, and times are the ledger's. A webhook's body is an `Event`."
     ),
     paths(
         get_status,
         sales::put_request,
         sales::get_request,
+        sales::cancel_request,
+        sales::list_requests,
         sales::list_payments,
         transfers::put_refund,
         transfers::get_refund,
         transfers::put_withdrawal,
-        transfers::get_withdrawal
+        transfers::get_withdrawal,
+        access::create_token,
+        access::list_tokens,
+        access::revoke_token
     ),
-    components(schemas(ApiError)),
+    components(schemas(ApiError, Event)),
     security(("token" = []))
 )]
 struct Document;
@@ -60,34 +65,33 @@ fn generate_openapi_document() -> utoipa::openapi::OpenApi {
     document
 }
 
-pub fn create_router(shop: Arc<Shop>, token: Token) -> Router {
+pub fn create_router(shop: Arc<Shop>) -> Router {
     let refuse_route = async || ErrorCode::NotFound.with_message("there is no such operation; see /v1/openapi.json");
     Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/requests/{id}", get(sales::get_request).put(sales::put_request))
+        .route("/v1/requests/{id}/cancel", post(sales::cancel_request))
+        .route("/v1/requests", get(sales::list_requests))
         .route("/v1/payments", get(sales::list_payments))
         .route("/v1/refunds/{id}", get(transfers::get_refund).put(transfers::put_refund))
         .route("/v1/withdrawals/{id}", get(transfers::get_withdrawal).put(transfers::put_withdrawal))
+        .route("/v1/tokens", get(access::list_tokens).post(access::create_token))
+        .route("/v1/tokens/{id}", delete(access::revoke_token))
         .fallback(refuse_route)
         .method_not_allowed_fallback(refuse_route)
-        .layer(from_fn_with_state(Arc::new(token), check_token))
+        .layer(from_fn_with_state(shop.clone(), access::check_access))
+        .merge(checkout::create_router())
         .route("/v1/openapi.json", get(async || Json(generate_openapi_document())))
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(shop)
 }
 
-async fn check_token(State(token): State<Arc<Token>>, request: Request, next: Next) -> Result<Response> {
-    if !request.headers().get(AUTHORIZATION).is_some_and(|value| token.is_presented(value.as_bytes())) {
-        let message = format!("send the content of the file {TOKEN_FILE_NAME} as `Authorization: Bearer TOKEN`");
-        return Err(ErrorCode::Unauthenticated.with_message(message));
-    }
-    Ok(next.run(request).await)
-}
-
 /// Returns the balance, the backlog of unmerged notes and the wallet's health.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Success", body = Status), ApiError))]
 async fn get_status(State(shop): ShopState) -> Result<Json<Status>> {
-    Ok(Json(shop.read_status().await?))
+    let pending_event_count = shop.database.run_operation(count_pending_events).await?;
+    let status = shop.read_status().await?;
+    Ok(Json(Status { pending_event_count, webhook_error: shop.webhooks.error.lock().clone(), ..status }))
 }
 
 #[cfg(test)]

@@ -15,8 +15,10 @@ use super::{
 };
 use crate::{
     error::{ApiError, ErrorCode, Result},
-    model::{MAX_LIFETIME_SECONDS, NewRequest, PaymentPage, Request, RequestStatus},
+    feed::MAX_ROWS_PER_OPERATION,
+    model::{MAX_LIFETIME_SECONDS, NewRequest, PaymentPage, Request, RequestPage, RequestStatus},
     records::{payments, requests},
+    state::Shop,
     topics::Topic,
 };
 
@@ -53,17 +55,70 @@ pub async fn put_request(
     responses((status = 200, description = "Success", body = Request), ApiError)
 )]
 pub async fn get_request(State(shop): ShopState, Id { id }: Id, Query(wait): Query<Wait>) -> Result<Json<Request>> {
-    let mut subscription = shop.topics.subscribe(Topic::Request(id.clone()), to_timeout(wait.wait_seconds)?);
+    wait_for_request(&shop, &id, to_timeout(wait.wait_seconds)?).await.map(Json)
+}
+
+/// Returns the request `id` when it is paid, expired or cancelled, or after `timeout`.
+pub async fn wait_for_request(shop: &Shop, id: &str, timeout: Duration) -> Result<Request> {
+    let mut subscription = shop.topics.subscribe(Topic::Request(id.to_owned()), timeout);
     loop {
-        let (id, time_ms) = (id.clone(), shop.get_synced_time_ms());
+        let (id, time_ms) = (id.to_owned(), shop.get_synced_time_ms());
         let request = shop.database.run_operation(move |connection| requests::load_request(connection, &id, time_ms));
         let request = request.await?;
-        if matches!(request.status, RequestStatus::Paid | RequestStatus::Expired) || subscription.has_expired() {
-            return Ok(Json(request));
+        let has_ended = request.is_cancelled || matches!(request.status, RequestStatus::Paid | RequestStatus::Expired);
+        if has_ended || subscription.has_expired() {
+            return Ok(request);
         }
         if let Some(paid_request) = subscription.wait_for_change().await? {
-            return Ok(Json(paid_request));
+            return Ok(paid_request);
         }
+    }
+}
+
+/// Cancels a request that is not paid. A payer that has its URI can still pay it, which is reported like any payment.
+#[utoipa::path(
+    post, path = "/v1/requests/{id}/cancel", params(Id),
+    responses((status = 200, description = "Success", body = Request), ApiError)
+)]
+pub async fn cancel_request(State(shop): ShopState, Id { id }: Id) -> Result<Json<Request>> {
+    let state = shop.clone();
+    let cancel = move |connection: &_| {
+        let request = requests::cancel_request(connection, &id, state.get_synced_time_ms())?;
+        state.topics.announce_change(&Topic::Request(id), None);
+        Ok(request)
+    };
+    shop.database.run_operation(cancel).await.map(Json)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct RequestQuery {
+    /// The id of the last request of the previous page. Without it, the list starts at the first.
+    after: Option<String>,
+    /// Returns only the requests with this status.
+    status: Option<RequestStatus>,
+}
+
+/// Returns the next 1,000 requests in the order of their issue. A shorter page is the last.
+#[utoipa::path(
+    get, path = "/v1/requests", params(RequestQuery),
+    responses((status = 200, description = "Success", body = RequestPage), ApiError)
+)]
+pub async fn list_requests(State(shop): ShopState, Query(query): Query<RequestQuery>) -> Result<Json<RequestPage>> {
+    let (mut after, time_ms) = (query.after.filter(|id| !id.is_empty()), shop.get_synced_time_ms());
+    let mut page = Vec::new();
+    loop {
+        // Sales run between the operations of a long scan.
+        let scan = move |connection: &_| {
+            requests::scan_requests(connection, after.as_deref(), query.status, MAX_ROWS_PER_OPERATION, time_ms)
+        };
+        let (requests, last_id) = shop.database.run_operation(scan).await?;
+        page.extend(requests.into_iter().take(MAX_PAGE_SIZE - page.len()));
+        if last_id.is_none() || page.len() == MAX_PAGE_SIZE {
+            return Ok(Json(RequestPage { requests: page }));
+        }
+        after = last_id;
     }
 }
 

@@ -28,6 +28,14 @@ impl Cursor for RestartCursor {
     const NAME: &str = "restart";
 }
 
+/// Whether the shop records webhook events, which it does from its first start with a receiver.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct WebhookSwitch(pub bool);
+
+impl Cursor for WebhookSwitch {
+    const NAME: &str = "webhooks";
+}
+
 pub fn store_cursor<T: Cursor>(connection: &Connection, cursor: &T) -> Result<()> {
     connection.prepare_cached("REPLACE INTO cursors VALUES (?, ?)")?.execute((T::NAME, encode(cursor)))?;
     Ok(())

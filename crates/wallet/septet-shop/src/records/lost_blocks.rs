@@ -6,6 +6,7 @@ use septet_wallet::HistoryEntry;
 
 use super::{
     cursors::{RestartCursor, load_cursor, store_cursor},
+    events::delete_events,
     payments::delete_payment,
 };
 use crate::error::Result;
@@ -26,6 +27,7 @@ fn discard_sent_payment(connection: &Connection, reference: &str, time_ms: u64) 
         WHERE reference = ?1 AND coalesce(time_ms, ?2) = ?2";
     if connection.execute(sql, (reference, time_ms))? > 0 {
         tracing::warn!(reference, "a restart of the ledger has lost a transfer");
+        delete_events(connection, reference)?;
     }
     Ok(())
 }

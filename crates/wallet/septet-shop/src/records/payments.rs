@@ -6,49 +6,61 @@
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_wallet::{PaymentRequest, ReceivedPayment};
 
+use super::events::{report_lost_payment, report_payment};
 use crate::{
     error::{ErrorCode, Result},
-    model::Payment,
+    model::{Payment, PaymentEvent},
 };
 
 fn add_amount(total: u64, amount: u64) -> u64 {
     total.saturating_add(amount).min(i64::MAX as u64)
 }
 
-/// Stores `payment` unless it is known, and returns the id of the request that it newly pays.
-pub fn insert_payment(connection: &Connection, payment: &ReceivedPayment) -> Result<Option<String>> {
+/// Stores `payment` unless it is known, and returns the id of the request that it newly pays. `restart_count` restarts
+/// of the ledger precede the payment.
+pub fn insert_payment(
+    connection: &Connection,
+    payment: &ReceivedPayment,
+    restart_count: usize,
+) -> Result<Option<String>> {
     let ReceivedPayment { reference, time_ms, amount, memo, tag, request_fingerprint, .. } = payment;
     let reference = reference.to_string();
     if connection.prepare_cached("SELECT 1 FROM payments WHERE reference = ?")?.exists([&reference])? {
         return Ok(None);
     }
     // A payer of an earlier version does not name the request, so the wallet reports the output's own tag.
-    let sql =
-        "SELECT id, uri, received_minor_units, is_recorded IS NOT 0 FROM requests WHERE tag = ? OR public_tag = ?";
+    let sql = "SELECT id, uri, received_minor_units, is_recorded IS NOT 0, minor_units
+        FROM requests WHERE tag = ? OR public_tag = ?";
     let tags = (tag.0, tag.remove_authenticator().0);
-    let row: Option<(String, String, u64, bool)> =
+    let row: Option<(String, String, u64, bool, u64)> =
         connection.prepare_cached(sql)?.query_row(tags, |row| row.try_into()).optional()?;
     // A request of an earlier version can share its tag with another copy's, unless the ledger recorded it first.
-    let row = row.filter(|(_, uri, _, has_unique_tag)| {
+    let row = row.filter(|(_, uri, _, has_unique_tag, _)| {
         *has_unique_tag && request_fingerprint.is_none()
             || uri
                 .parse()
                 .is_ok_and(|request: PaymentRequest| request.matches_payment(*amount, memo, *request_fingerprint))
     });
-    if let Some((id, _, total, _)) = &row {
+    if let Some((id, _, total, ..)) = &row {
         let sql = "UPDATE requests SET received_minor_units = ? WHERE id = ?";
         connection.prepare_cached(sql)?.execute((add_amount(*total, amount.0), id))?;
     }
+    let completes_request = row.as_ref().is_some_and(|&(_, _, total, _, requested_amount)| {
+        total < requested_amount && requested_amount <= add_amount(total, amount.0)
+    });
     let request_id = row.map(|(id, ..)| id);
     let sql = "INSERT INTO payments (reference, time_ms, minor_units, memo, request_id, completes_request)
         VALUES (?, ?, ?, ?, ?, 0)";
     connection.prepare_cached(sql)?.execute((
-        reference,
+        &reference,
         time_ms,
         amount.0.cast_signed(),
         memo.as_str(),
         &request_id,
     ))?;
+    let (time_ms, minor_units, memo) = (*time_ms, amount.0, memo.to_string());
+    let event = PaymentEvent { reference, time_ms, minor_units, memo, request_id: request_id.clone() };
+    report_payment(connection, event, completes_request, restart_count)?;
     Ok(request_id)
 }
 
@@ -89,20 +101,27 @@ pub fn find_unlisted_range(connection: &Connection) -> Result<(Option<i64>, Opti
 
 /// Deletes the payment `reference` of the block with `time_ms`, and corrects its request.
 pub fn delete_payment(connection: &Connection, reference: &str, time_ms: u64) -> Result<()> {
-    let sql = "DELETE FROM payments WHERE (reference, time_ms) = (?, ?) RETURNING request_id";
-    let row = connection.query_one(sql, (reference, time_ms), |row| row.get::<_, Option<String>>(0)).optional()?;
-    let Some(request_id) = row else { return Ok(()) };
+    let sql = "DELETE FROM payments WHERE (reference, time_ms) = (?, ?) RETURNING minor_units, memo, request_id";
+    let row: Option<(i64, String, Option<String>)> =
+        connection.query_one(sql, (reference, time_ms), |row| row.try_into()).optional()?;
+    let Some((amount, memo, request_id)) = row else { return Ok(()) };
     tracing::warn!(reference, ?request_id, "a restart of the ledger has lost a received payment");
-    let Some(id) = request_id else { return Ok(()) };
+    request_id.as_deref().map_or(Ok(()), |id| recompute_request(connection, id))?;
+    let (reference, minor_units) = (reference.to_owned(), amount.cast_unsigned());
+    report_lost_payment(connection, PaymentEvent { reference, time_ms, minor_units, memo, request_id })
+}
+
+/// Computes the sums of the request `id`, and which of its payments completes it.
+fn recompute_request(connection: &Connection, id: &str) -> Result<()> {
     let sql =
         "SELECT number, minor_units, list_index IS NOT NULL FROM payments WHERE request_id = ? ORDER BY list_index";
     let payments: Vec<(i64, i64, bool)> =
-        connection.prepare(sql)?.query_map([&id], |row| row.try_into())?.collect::<Result<_, _>>()?;
+        connection.prepare(sql)?.query_map([id], |row| row.try_into())?.collect::<Result<_, _>>()?;
     let total = payments.iter().map(|(_, amount, _)| amount.cast_unsigned()).fold(0, add_amount);
     connection
-        .execute("UPDATE requests SET received_minor_units = ?, listed_minor_units = 0 WHERE id = ?", (total, &id))?;
+        .execute("UPDATE requests SET received_minor_units = ?, listed_minor_units = 0 WHERE id = ?", (total, id))?;
     for (number, amount, is_listed) in payments {
-        let completes_request = is_listed && add_listed_amount(connection, &id, amount.cast_unsigned())?;
+        let completes_request = is_listed && add_listed_amount(connection, id, amount.cast_unsigned())?;
         connection
             .execute("UPDATE payments SET completes_request = ? WHERE number = ?", (completes_request, number))?;
     }

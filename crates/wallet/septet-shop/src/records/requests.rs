@@ -1,6 +1,6 @@
 //! The requests that the shop has issued.
 
-use rusqlite::{Connection, OptionalExtension as _};
+use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_ledger::NoteTag;
 use septet_wallet::{PaymentRequest, RequestTag};
 
@@ -13,31 +13,35 @@ use crate::{
 /// A payment that was under way when its request expired can still commit for this long.
 const GRACE_PERIOD_SECONDS: u64 = 48 * 3_600;
 
+/// Returns the status of a row of `requests` as of ledger time `time_ms`. A cancellation never hides a payment.
+fn read_status(row: &Row<'_>, time_ms: u64) -> rusqlite::Result<RequestStatus> {
+    Ok(match row.get::<_, u64>("received_minor_units")? {
+        0 if row.get("is_cancelled")? => RequestStatus::Cancelled,
+        0 if time_ms < 1000 * row.get::<_, u64>("expiry_seconds")? => RequestStatus::Open,
+        0 => RequestStatus::Expired,
+        amount if amount < row.get("minor_units")? => RequestStatus::Underpaid,
+        _ => RequestStatus::Paid,
+    })
+}
+
 /// Returns the request `id` as of ledger time `time_ms`.
 pub fn find_request(connection: &Connection, id: &str, time_ms: u64) -> Result<Option<Request>> {
     let sql =
         "SELECT *, (SELECT coalesce(sum(minor_units), 0) FROM transfers WHERE request_id = ?1 AND error_code IS NULL)
         AS refunded_minor_units FROM requests WHERE id = ?1";
     let request = connection.prepare_cached(sql)?.query_one([id], |row| {
-        let minor_units = row.get("minor_units")?;
-        let received_minor_units = row.get("received_minor_units")?;
-        let expiry_time_ms = 1000 * row.get::<_, u64>("expiry_seconds")?;
-        let status = match received_minor_units {
-            0 if time_ms < expiry_time_ms => RequestStatus::Open,
-            0 => RequestStatus::Expired,
-            _ if received_minor_units < minor_units => RequestStatus::Underpaid,
-            _ => RequestStatus::Paid,
-        };
         Ok(Request {
             id: id.to_owned(),
             uri: row.get("uri")?,
-            status,
-            minor_units,
+            status: read_status(row, time_ms)?,
+            minor_units: row.get("minor_units")?,
             memo: row.get("memo")?,
             expires_in_seconds: row.get("expires_in_seconds")?,
-            expiry_time_ms,
-            received_minor_units,
+            expiry_time_ms: 1000 * row.get::<_, u64>("expiry_seconds")?,
+            received_minor_units: row.get("received_minor_units")?,
             refunded_minor_units: row.get("refunded_minor_units")?,
+            is_cancelled: row.get("is_cancelled")?,
+            checkout_path: format!("/checkout/{}", row.get::<_, String>("checkout_id")?),
         })
     });
     let Some(mut request) = request.optional()? else { return Ok(None) };
@@ -82,6 +86,43 @@ pub fn insert_request(
     );
     connection.prepare_cached(sql)?.execute(values)?;
     load_request(connection, id, time_ms)
+}
+
+/// Returns the id of the request whose checkout page has `checkout_id`.
+pub fn find_checkout_request_id(connection: &Connection, checkout_id: &str) -> Result<Option<String>> {
+    let mut statement = connection.prepare_cached("SELECT id FROM requests WHERE checkout_id = ?")?;
+    Ok(statement.query_one([checkout_id], |row| row.get(0)).optional()?)
+}
+
+/// Marks the request `id` as cancelled. The shop still looks for its payments, since nothing can stop a payer.
+pub fn cancel_request(connection: &Connection, id: &str, time_ms: u64) -> Result<Request> {
+    let request = load_request(connection, id, time_ms)?;
+    if request.status == RequestStatus::Paid && !request.is_cancelled {
+        return Err(ErrorCode::AlreadyPaid.with_message(format_args!("request {id:?} is paid; refund it instead")));
+    }
+    connection.prepare_cached("UPDATE requests SET is_cancelled = 1 WHERE id = ?")?.execute([id])?;
+    load_request(connection, id, time_ms)
+}
+
+/// Returns those of the `row_count` requests after the request `after` that have `status`, and the id of the last one
+/// that it has read. That id is `None` at the end of the table.
+pub fn scan_requests(
+    connection: &Connection,
+    after: Option<&str>,
+    status: Option<RequestStatus>,
+    row_count: usize,
+    time_ms: u64,
+) -> Result<(Vec<Request>, Option<String>)> {
+    after.map(|id| load_request(connection, id, time_ms)).transpose()?;
+    let sql = "SELECT id, minor_units, received_minor_units, expiry_seconds, is_cancelled FROM requests
+        WHERE rowid > coalesce((SELECT rowid FROM requests WHERE id = ?), 0) ORDER BY rowid LIMIT ?";
+    let mut rows: Vec<(String, RequestStatus)> = connection
+        .prepare_cached(sql)?
+        .query_map((after, row_count), |row| Ok((row.get("id")?, read_status(row, time_ms)?)))?
+        .collect::<Result<_, _>>()?;
+    let last_id = rows.get(row_count - 1).map(|(id, _)| id.clone());
+    rows.retain(|(_, actual)| status.is_none_or(|expected| *actual == expected));
+    Ok((rows.iter().map(|(id, _)| load_request(connection, id, time_ms)).collect::<Result<_>>()?, last_id))
 }
 
 fn compute_min_expiry(time_ms: u64) -> u64 {

@@ -1,9 +1,11 @@
 //! Refunds and withdrawals. Each is stored before the wallet attempts it.
 
+use std::time::SystemTime;
+
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_wallet::{Destination, Instruction, PaymentGroup, PaymentId, PaymentRequest, SentPayment};
 
-use super::{refunds::check_refund, requests::load_request};
+use super::{events::report_transfer, refunds::check_refund, requests::load_request};
 use crate::{
     error::{ErrorCode, Result},
     model::{Failure, Transfer, TransferStatus},
@@ -163,10 +165,12 @@ pub fn add_missing_keys(connection: &Connection) -> rusqlite::Result<()> {
 
 /// Stores `error` in the row of `transfer`, unless that is paid.
 pub fn fail_transfer(connection: &Connection, transfer: &Transfer, error: &Failure) -> Result<()> {
-    let sql = "UPDATE transfers SET error_code = ?, error_message = ? WHERE kind = ? AND id = ? AND reference IS NULL";
+    let sql = "UPDATE transfers SET error_code = ?, error_message = ? WHERE kind = ? AND id = ? AND reference IS NULL
+        AND (error_code IS NOT ?1 OR error_message IS NOT ?2) RETURNING *";
     let values = (&error.code, &error.message, transfer.get_kind().get_name(), &transfer.id);
-    connection.prepare_cached(sql)?.execute(values)?;
-    Ok(())
+    let failed_transfer = connection.prepare_cached(sql)?.query_one(values, read_transfer).optional()?;
+    let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    failed_transfer.map_or(Ok(()), |transfer| report_transfer(connection, transfer, time_ms))
 }
 
 /// Returns whether `payment` has the sale of `transfer`, as far as that is known.
@@ -207,9 +211,10 @@ pub fn settle_transfer(connection: &Connection, payment: &SentPayment) -> Result
         return fail_transfer(connection, &transfer, &conflict).map(|()| Some(transfer.id));
     }
     let sql = "UPDATE transfers SET minor_units = ?, payee = ?, reference = ?, time_ms = ?, claim = ?,
-        error_code = NULL, error_message = NULL, is_lost = 0 WHERE kind = ? AND id = ?";
+        error_code = NULL, error_message = NULL, is_lost = 0 WHERE kind = ? AND id = ? RETURNING *";
     let (claim, kind) = (payment.to_withdrawal_claim().map(|claim| claim.to_string()), transfer.get_kind().get_name());
     let values = (terms.amount.0, payee, reference.to_string(), time_ms, claim, kind, &transfer.id);
-    connection.prepare_cached(sql)?.execute(values)?;
+    let paid_transfer = connection.prepare_cached(sql)?.query_one(values, read_transfer)?;
+    report_transfer(connection, paid_transfer, *time_ms)?;
     Ok(Some(transfer.id))
 }

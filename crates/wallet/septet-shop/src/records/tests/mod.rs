@@ -1,3 +1,5 @@
+mod integration;
+
 use rusqlite::Connection;
 use septet_crypto::{AccountId, Address, Amount, TracingSecret};
 use septet_ledger::NoteTag;
@@ -45,7 +47,7 @@ fn create_payment(sequence: u64, tag_byte: u8, amount: u64) -> ReceivedPayment {
 }
 
 fn insert_payments(connection: &Connection, payments: &[ReceivedPayment]) -> Result<Vec<Option<String>>> {
-    payments.iter().map(|payment| insert_payment(connection, payment)).collect()
+    payments.iter().map(|payment| insert_payment(connection, payment, 0)).collect()
 }
 
 fn create_refund_payment(id: PaymentId, time_ms: u64, amount: u64, label: PaymentLabel) -> SentPayment {
@@ -111,7 +113,7 @@ fn lists_payments_in_ledger_order_whatever_the_order_of_their_receipts() {
         extend_list(connection, 10, 10).unwrap();
         assert_eq!(list_rows(connection, None), [(9, false), (10, true)]);
         // No search covers a payment to the bare address, so it can arrive after later ones are listed.
-        insert_payment(connection, &create_payment(8, 2, 1)).unwrap();
+        insert_payment(connection, &create_payment(8, 2, 1), 0).unwrap();
         extend_list(connection, 11, 10).unwrap();
         assert_eq!(list_rows(connection, Some("P10-00000000")), [(8, false), (11, false)]);
     }
@@ -122,7 +124,7 @@ fn attributes_the_payment_of_an_earlier_version_by_its_output_tag() {
     let prefix = septet_ledger::view::NullifierPrefix([3; 5]);
     let tag = create_request(100).get_lookup_tag().derive_payment_tag(prefix);
     let payment = ReceivedPayment { tag, ..create_payment(1, 1, 100) };
-    assert_eq!(insert_payment(&create_connection(), &payment).unwrap().unwrap(), "sale");
+    assert_eq!(insert_payment(&create_connection(), &payment, 0).unwrap().unwrap(), "sale");
 }
 
 #[test]
@@ -140,7 +142,7 @@ fn corrects_a_request_whose_payment_is_lost() {
 #[test]
 fn counts_a_refund_of_another_copy_once() {
     let connection = &create_connection();
-    insert_payment(connection, &create_payment(1, 1, 100)).unwrap();
+    insert_payment(connection, &create_payment(1, 1, 100), 0).unwrap();
     let (request, [key, _]) = (create_request(100), TransferKind::Refund.derive_payment_id("a").to_keys());
     let label = PaymentLabel::Group(PaymentGroup::from_sale(&request.to_string()));
     let payment = create_refund_payment(PaymentId::from_keys(key, [9; 8]), 2, 60, label);
@@ -166,7 +168,7 @@ fn attributes_a_payment_without_a_sale_only_to_an_equal_failed_refund() {
     let other_request = PaymentRequest { expiry_seconds: 11, ..request.clone() };
     for (paid_request, expected) in [(&request, None), (&other_request, Some("id_conflict"))] {
         let connection = &create_connection();
-        insert_payment(connection, &create_payment(1, 1, 100)).unwrap();
+        insert_payment(connection, &create_payment(1, 1, 100), 0).unwrap();
         let refund = Transfer::new("a".into(), 10, request.to_string(), Some("sale".into()));
         let refund = insert_transfer(connection, refund).unwrap();
         fail_transfer(connection, &refund, &Failure::new("insufficient_funds", "")).unwrap();
@@ -214,7 +216,7 @@ async fn converts_schema_version_1() {
     drop(connection);
     let pay_remainder = |connection: &Connection| {
         assert_eq!(list_earlier_requests(connection, 0)?, [create_request(100)]);
-        insert_payment(connection, &ReceivedPayment { request_fingerprint: None, ..create_payment(2, 1, 40) })?;
+        insert_payment(connection, &ReceivedPayment { request_fingerprint: None, ..create_payment(2, 1, 40) }, 0)?;
         extend_list(connection, 2, 10)?;
         assert_eq!(list_rows(connection, None), [(1, false), (2, true)]);
         let id = TransferKind::Refund.derive_payment_id("a");
@@ -222,7 +224,7 @@ async fn converts_schema_version_1() {
         load_request(connection, "sale", 0)
     };
     let request = Database::open(&path, &[1; 32]).unwrap().run_operation(pay_remainder).await.unwrap();
-    assert_eq!(request.status, RequestStatus::Paid);
+    assert_eq!((request.status, request.checkout_path.len()), (RequestStatus::Paid, "/checkout/".len() + 32));
 }
 
 /// The sale has 100 minor units from time 1, and version 0.2.0 has paid the refund `lost` after the database's backup.
