@@ -14,8 +14,11 @@ use septet_crypto::{Digest, Hasher};
 use std::{collections::HashSet, ops::Range};
 
 const CHUNK_PREFIX: &str = "state.";
-/// The names of the files that can list chunks start with one of these.
-const LIST_PREFIXES: [&str; 3] = ["manifest", "snapshot.", "gap"];
+/// These files can list chunks. They are opened by name, because a directory listing may omit a name that another thread
+/// is replacing, as a compaction does with the manifest.
+const LIST_NAMES: [&str; 2] = ["manifest", "gap"];
+/// So can the files whose names start with this. Their lists are written only under the lock of the chunks.
+const LIST_PREFIX: &str = "snapshot.";
 /// Rewriting a smaller state takes less time than syncing its changed chunks.
 pub(crate) const MIN_CHUNKED_SIZE: usize = 2 << 20;
 const AVERAGE_CHUNK_SIZE: usize = 256 << 10;
@@ -130,9 +133,8 @@ fn remove_unlisted_chunks(directory: &Directory) -> Result<()> {
     if unlisted_names.is_empty() {
         return Ok(());
     }
-    let is_list =
-        |name: &&String| LIST_PREFIXES.iter().any(|prefix| name.starts_with(prefix)) && !name.ends_with(".tmp");
-    for name in names.iter().filter(is_list) {
+    let is_list = |name: &&str| name.starts_with(LIST_PREFIX) && !name.ends_with(".tmp");
+    for name in names.iter().map(String::as_str).filter(is_list).chain(LIST_NAMES) {
         let Some(file) = directory.open_file_if_exists(name)? else { continue };
         if !file.read_all().is_ok_and(|frame| split_frame(&frame, name).is_ok()) {
             return Ok(());
@@ -149,9 +151,9 @@ fn remove_unlisted_chunks(directory: &Directory) -> Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Disk as _, MemoryDisk, frame::encode_frame};
+    use crate::{Disk, MemoryDisk, disk::DiskFile, frame::encode_frame};
     use rand::{RngExt as _, SeedableRng as _};
-    use std::{collections::BTreeSet, io, sync::Arc};
+    use std::{collections::BTreeSet, io, path::Path, sync::Arc};
 
     /// Returns two frames of 6 MiB. The second has 32 more bytes in the middle.
     fn create_frames() -> [Vec<u8>; 2] {
@@ -203,6 +205,49 @@ mod tests {
                 break;
             }
         }
+        Ok(())
+    }
+
+    /// Its listings lack one name, as `readdir` may while another thread renames a file to that name.
+    struct IncompleteListingDisk(MemoryDisk, &'static str);
+
+    impl Disk for IncompleteListingDisk {
+        fn get_path(&self) -> &Path {
+            self.0.get_path()
+        }
+
+        fn list_files(&self) -> io::Result<Vec<String>> {
+            Ok(self.0.list_files()?.into_iter().filter(|name| name != self.1).collect())
+        }
+
+        fn open_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+            self.0.open_file(name)
+        }
+
+        fn create_file(&self, name: &str) -> io::Result<Box<dyn DiskFile>> {
+            self.0.create_file(name)
+        }
+
+        fn rename_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+            self.0.rename_file(name, new_name)
+        }
+
+        fn remove_file(&self, name: &str) -> io::Result<()> {
+            self.0.remove_file(name)
+        }
+
+        fn sync_directory(&self) -> io::Result<()> {
+            self.0.sync_directory()
+        }
+    }
+
+    #[test]
+    fn keeps_the_chunks_of_a_manifest_that_a_compaction_replaces_during_the_listing() -> Result<()> {
+        let ([frame, _], disk) = (create_frames(), MemoryDisk::default());
+        write_frame(&disk, "manifest", &frame)?;
+        let directory = Directory::new(Arc::new(IncompleteListingDisk(disk.clone(), "manifest")));
+        replace_file(&directory, "snapshot.1", &encode_frame(&1), 0)?;
+        assert!(read_frame(&disk, "manifest", 0..usize::MAX)? == frame);
         Ok(())
     }
 
