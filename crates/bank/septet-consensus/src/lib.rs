@@ -25,7 +25,7 @@ use septet_messages::validator::{Block, EngineChannel, PeerMessage, RestartEpoch
 use self::engine::Inbox;
 pub use self::{
     application::{Application, Network, RestartRoot},
-    engine::{EngineClock, IDLE_BLOCK_INTERVAL, TermOutcome},
+    engine::{EngineClock, IDLE_BLOCK_INTERVAL, TermOutcome, Voters},
     log::{ConsensusLog, Effect, LogStatus, LogWriter, VoteState},
 };
 

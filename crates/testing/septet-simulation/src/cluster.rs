@@ -193,7 +193,7 @@ impl Cluster {
         let context = self.create_context(bank, disks.runtime.clone());
         let committees = self.committees.lock()[bank.to_index()].clone();
         let hooks = Arc::new(MonitoringHooks {
-            committee_epoch: committees.get_newest().get_epoch().into(),
+            committee: committees.get_newest().clone().into(),
             resources: context.resources.clone(),
             bank,
             min_served_height: self.monitor.lock().served_height,
@@ -222,7 +222,7 @@ impl Cluster {
     async fn follow_committees(
         self: &Arc<Self>,
         context: &SimulatedContext,
-        MonitoringHooks { bank, committee_epoch, .. }: &MonitoringHooks,
+        MonitoringHooks { bank, committee, .. }: &MonitoringHooks,
         mut committees: CommitteeChain,
         handovers: mpsc::Sender<Handover>,
     ) {
@@ -236,7 +236,7 @@ impl Cluster {
             if handovers.try_send(handover).is_err() || is_complete.await.is_err() {
                 return;
             }
-            *committee_epoch.lock() = committees.get_newest().get_epoch();
+            *committee.lock() = committees.get_newest().clone();
             let ids = ProcessId::list_processes(&[bank]).into_iter().filter(|&id| id != ProcessId::Validator(bank));
             self.restart_processes(ids);
         }

@@ -5,6 +5,7 @@ use std::{
     sync::Arc,
 };
 
+use bytes::Bytes;
 use commonware_codec::DecodeExt as _;
 use commonware_consensus::{
     Viewable as _,
@@ -13,9 +14,12 @@ use commonware_consensus::{
 use commonware_cryptography::sha256;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use rand_chacha::ChaCha8Rng;
+use rand_core::SeedableRng as _;
+use septet_consensus::Voters;
 use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature};
-use septet_ledger::{CommitteeEpoch, Height};
-use septet_messages::validator::{Block, EngineChannel, PeerMessage, Response};
+use septet_ledger::{Committee, CommitteeEpoch, Height};
+use septet_messages::validator::{Block, EngineChannel, PeerMessage, Response, RestartEpoch};
 use septet_validator::Hooks;
 
 /// What one bank has signed in one view.
@@ -24,6 +28,8 @@ struct ViewVotes {
     block_digest: Option<sha256::Digest>,
     /// `Some(true)` after a finalize vote and `Some(false)` after a nullify vote.
     is_finalize: Option<bool>,
+    /// The votes whose signatures were checked. Each is sent to six peers.
+    encoded_votes: BTreeSet<Bytes>,
 }
 
 /// The record of one run. It outlives every process and disk.
@@ -58,15 +64,17 @@ impl Monitor {
         self.served_height = Height::ZERO;
     }
 
-    fn record_vote(
-        &mut self,
-        bank: BankId,
-        committee: CommitteeEpoch,
-        epoch: u64,
-        vote: &Vote<Scheme, sha256::Digest>,
-    ) {
-        let view = vote.view().get();
-        let votes = self.votes.entry((bank, committee, epoch, view)).or_default();
+    /// The signature must be valid in `committee`, or a vote could avoid the comparison with that committee's votes.
+    fn record_vote(&mut self, bank: BankId, committee: &Committee, epoch: RestartEpoch, bytes: &Bytes) {
+        let vote = Vote::<Scheme, sha256::Digest>::decode(bytes.clone()).expect("a validator sends only valid votes");
+        let (view, committee_epoch) = (vote.view().get(), committee.get_epoch());
+        let votes = self.votes.entry((bank, committee_epoch, epoch.0, view)).or_default();
+        if votes.encoded_votes.insert(bytes.clone())
+            && Voters::new(committee, epoch).verify_vote(&mut ChaCha8Rng::seed_from_u64(0), bank, bytes).is_none()
+        {
+            self.violations
+                .push(format!("bank {bank} sent a vote in view {view} that is invalid in committee {committee_epoch}"));
+        }
         let is_consistent = match vote {
             Vote::Notarize(vote) => *votes.block_digest.get_or_insert(vote.proposal.payload) == vote.proposal.payload,
             Vote::Nullify(_) => !*votes.is_finalize.get_or_insert(false),
@@ -74,7 +82,7 @@ impl Monitor {
         };
         self.has_seen_equivocation |= !is_consistent;
         if !is_consistent && !self.faulty_banks.contains(&bank) {
-            self.violations.push(format!("bank {bank} signed conflicting votes in view {view} of epoch {epoch}"));
+            self.violations.push(format!("bank {bank} signed conflicting votes in view {view} of epoch {}", epoch.0));
         }
     }
 
@@ -92,15 +100,10 @@ impl Monitor {
         }
     }
 
-    fn record_message(&mut self, bank: BankId, committee: CommitteeEpoch, message: &PeerMessage) {
+    fn record_message(&mut self, bank: BankId, committee: &Committee, message: &PeerMessage) {
         match *message {
             PeerMessage::Engine { epoch, channel: EngineChannel::Votes, ref bytes } => {
-                self.record_vote(
-                    bank,
-                    committee,
-                    epoch.0,
-                    &Vote::decode(bytes.clone()).expect("a validator sends only valid votes"),
-                );
+                self.record_vote(bank, committee, epoch, bytes);
             }
             PeerMessage::CheckpointSignature { height, block_digest, signature } => {
                 self.record_signature(bank, height, block_digest, signature);
@@ -143,8 +146,8 @@ pub type MessageFilter = Box<dyn FnMut(BankId, BankId, &PeerMessage) -> bool + S
 pub struct MonitoringHooks {
     pub resources: Arc<crate::environment::ProcessResources>,
     pub bank: BankId,
-    /// The committee in which the validator votes. A handover raises it.
-    pub committee_epoch: Mutex<CommitteeEpoch>,
+    /// The committee in which the validator votes. A handover replaces it.
+    pub committee: Mutex<Committee>,
     /// [`Monitor::served_height`] when the process started.
     pub min_served_height: Height,
     pub monitor: Arc<Mutex<Monitor>>,
@@ -168,9 +171,9 @@ impl Hooks for MonitoringHooks {
         // A task can run once more between a simulated crash and its abort. Its disk writes are lost and the network
         // drops what it sends, so those messages never existed.
         if self.resources.crash.lock().is_none() {
-            messages.iter().for_each(|message| {
-                self.monitor.lock().record_message(self.bank, *self.committee_epoch.lock(), message)
-            });
+            messages
+                .iter()
+                .for_each(|message| self.monitor.lock().record_message(self.bank, &self.committee.lock(), message));
         }
         self.get_faulty_hooks().edit_messages(recipient, messages);
         if let Some(is_delivered) = &mut *self.message_filter.lock() {

@@ -112,6 +112,54 @@ fn reads_a_removed_run_whose_descriptor_has_left_the_cache() -> Result<()> {
     Ok(())
 }
 
+/// Writes the sorted `entries` as the only run of an index that loads no metadata.
+fn open_unloaded_run(disk: &MemoryDisk, partition: Partition, entries: &[IndexEntry]) -> Result<Index> {
+    let directory = Directory::new(Arc::new(disk.clone()));
+    let mut writer = RunWriter::create(&directory, "test.0".into(), KeyKind::Unique, partition, entries.len() as u64)?;
+    entries.iter().try_for_each(|&entry| writer.push(entry))?;
+    Index::open(&directory, "test", KeyKind::Unique, vec![writer.finish()?], 0)
+}
+
+/// A lookup that loaded all first keys would meet the wrong checksum of their frame, and rewrite it.
+#[test]
+fn finds_the_pages_of_a_large_partitioned_run_without_loading_its_first_keys() -> Result<()> {
+    let (disk, partition) = (MemoryDisk::default(), Partition::for_key(5, Key::MAX / 3));
+    let mut entries = create_random_entries(300_000);
+    let first_key = *partition.get_key_range().start();
+    entries.iter_mut().for_each(|entry| entry.key = first_key | entry.key >> partition.get_prefix_bits());
+    entries.sort_unstable();
+    let index = open_unloaded_run(&disk, partition, &entries)?;
+    let offset = index.list_runs()[0].first_keys_range.start;
+    assert!(offset > 1_000 * page::PAGE_SIZE as u64);
+    index.directory.open_file("test.0")?.write_at(offset, &[0; 4])?;
+    let write_count = disk.get_write_count();
+    assert_finds_entries(&index, entries.iter().step_by(7))?;
+    assert_eq!(disk.get_write_count(), write_count);
+    Ok(())
+}
+
+#[test]
+fn never_misses_a_key_because_of_a_torn_or_misdirected_page() -> Result<()> {
+    const SIZE: usize = page::PAGE_SIZE;
+    let mut entries = create_random_entries(1_000);
+    entries.sort_unstable();
+    let pairs = itertools::iproduct!(0..4, 0..4).filter(|(source, target)| source != target);
+    for ((source, target), size) in itertools::iproduct!(pairs, [512, SIZE]) {
+        let index = open_unloaded_run(&MemoryDisk::default(), Partition { level: 1, prefix: 0 }, &entries)?;
+        let file = index.directory.open_file("test.0")?;
+        file.write_at((target * SIZE) as u64, &file.read_bytes((source * SIZE) as u64, size)?)?;
+        let mut failure_count = 0;
+        for entry in &entries {
+            match index.find_values(&[entry.key]) {
+                Err(StoreError::DamagedIndex { page, .. }) if page == target => failure_count += 1,
+                result => assert_eq!(result?, [Some(entry.value)]),
+            }
+        }
+        assert!(failure_count > 0 && index.has_damaged_run());
+    }
+    Ok(())
+}
+
 #[test]
 fn never_misses_a_key_because_of_a_damaged_first_key_on_the_disk() -> Result<()> {
     let mut entries = create_random_entries(2_000);

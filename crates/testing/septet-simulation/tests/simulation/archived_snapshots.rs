@@ -24,7 +24,11 @@ use septet_store::{ArchiveOptions, Archiver, ObjectStorage};
 use septet_validator::{ArchiveSettings, Hooks};
 
 use crate::{
-    BANKS, restart_roots::erase_and_seal_logs, run_scenario, run_seeds, settle_payments, snapshots::MIN_TRANSFER_LAG,
+    BANKS,
+    committees::{rename_bank, wait_for_epoch},
+    restart_roots::erase_and_seal_logs,
+    run_scenario, run_seeds, settle_payments,
+    snapshots::MIN_TRANSFER_LAG,
 };
 
 #[derive(Default)]
@@ -141,10 +145,11 @@ impl Hooks for Peer {
     }
 }
 
-/// `SEPTET_ADOPTION_SEEDS` sets the number of seeds. Odd seeds also lose the archive.
+/// `SEPTET_ADOPTION_SEEDS` sets the number of seeds. Odd seeds also lose the archive. From seed 2 on, the committee
+/// changes during the recovery, and only odd seeds have a power loss.
 #[test]
 fn adopts_archived_segments_despite_two_faulty_banks_and_a_power_loss() {
-    run_seeds("SEPTET_ADOPTION_SEEDS", 2, adopt_segments);
+    run_seeds("SEPTET_ADOPTION_SEEDS", 3, adopt_segments);
 }
 
 async fn adopt_segments(cluster: &Arc<Cluster>, clients: &Arc<Clients>, seed: u64) -> Result<()> {
@@ -171,9 +176,18 @@ async fn adopt_segments(cluster: &Arc<Cluster>, clients: &Arc<Clients>, seed: u6
         objects.iter().any(|(name, text)| name.ends_with("/probe") && text == Archiver::REFILL_TEXT)
     };
     cluster.wait_for("an adoption", async || is_refilling().then_some(())).await?;
-    cluster.context.sleep(Duration::from_millis(seed * 37 % 1_000)).await;
-    cluster.crash_banks(&BANKS[..1], CrashKind::PowerLoss);
-    cluster.start_banks(&BANKS[..1]);
+    if seed >= 2 {
+        let start_count = cluster.count_validator_starts(BANKS[0]);
+        rename_bank(cluster, clients, BANKS[1]).await;
+        wait_for_epoch(cluster, 1).await?;
+        cluster.context.sleep(Duration::from_millis(300)).await;
+        assert_eq!(cluster.count_validator_starts(BANKS[0]), start_count);
+    }
+    if seed < 2 || seed % 2 == 1 {
+        cluster.context.sleep(Duration::from_millis(seed * 37 % 1_000)).await;
+        cluster.crash_banks(&BANKS[..1], CrashKind::PowerLoss);
+        cluster.start_banks(&BANKS[..1]);
+    }
     settle_payments(clients, 20).await?;
 
     let list_segments = |storage: &MemoryStorage| {

@@ -11,7 +11,7 @@ use septet_simulation::{Clients, Cluster, CrashKind};
 
 use crate::{BANKS, assert_within, run_scenario, run_seeds, settle_payments};
 
-async fn rename_bank(cluster: &Cluster, clients: &Clients, bank: BankId) {
+pub async fn rename_bank(cluster: &Cluster, clients: &Clients, bank: BankId) {
     let committee = cluster.get_committees().get_newest().clone();
     let replacement = MemberReplacement {
         name: Some(format!("Bank after epoch {}", committee.get_epoch())),
@@ -25,7 +25,7 @@ async fn rename_bank(cluster: &Cluster, clients: &Clients, bank: BankId) {
     clients.commit_operation(Operation::Resolution(add_approvals(resolution))).await;
 }
 
-async fn wait_for_epoch(cluster: &Cluster, epoch: u16) -> Result<()> {
+pub async fn wait_for_epoch(cluster: &Cluster, epoch: u16) -> Result<()> {
     let has_epoch = async || (cluster.get_committees().get_newest().get_epoch().0 == epoch).then_some(());
     cluster.wait_for("the change of the committee", has_epoch).await
 }

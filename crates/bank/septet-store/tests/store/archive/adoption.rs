@@ -2,7 +2,7 @@
 
 use super::*;
 use crate::snapshots::certify_snapshot;
-use septet_ledger::CertifiedSnapshot;
+use septet_ledger::{CertifiedSnapshot, execution::Block};
 use septet_store::{AdoptionStatus, Backfill, ImportError};
 
 struct Peer {
@@ -124,6 +124,65 @@ fn archives_the_blocks_after_a_gap_while_its_lost_archive_is_empty() {
     let expected_storage = create_archived_bank(&reference).1;
     assert!(storage.list_segments() == expected_storage.list_segments());
     assert_eq!(storage.objects.lock().len(), expected_storage.objects.lock().len());
+}
+
+/// A bank executes its gap if it lacks three peers with equal segments.
+#[test]
+#[should_panic(expected = "no block after the gap is archived")]
+fn known_issue_archives_the_blocks_after_a_gap_without_adoption() {
+    let (peer, certified) = create_peer();
+    let mut bank = catch_up(TestBank::at_genesis(), &peer, &certified).unwrap();
+    for first_index in [200, 300, 400] {
+        bank.commit_block(2_000, bank.create_payments(first_index..first_index + 20));
+    }
+    assert!(create_archiver(&bank, &Arc::default()).archive_segment().unwrap(), "no block after the gap is archived");
+}
+
+/// The copy is saved after each 64 MiB. It pauses until the archive has those blocks, and the refill waits for the copy.
+#[test]
+fn archives_a_partial_copy_and_resumes_it_after_a_power_loss() {
+    let mut reference = TestBank::with_escrow_key();
+    for index in 0..76 {
+        let block = reference.create_block(400, reference.create_payments(3 * index..3 * index + 3));
+        let blocks = vec![Block { consensus_data: vec![index as u8; 1 << 20], ..block }];
+        let checkpoint = reference.store.execute_blocks(blocks).unwrap()[0].checkpoint;
+        reference.store.get_reader().record_certified(certify_checkpoint(checkpoint)).unwrap();
+    }
+    let certified = certify_snapshot(&reference);
+    reference.commit_block(2_000, reference.create_payments(1_000..1_003));
+    let peer = Peer { bank: reference.restart_copy(), storage: Arc::default(), reference, certified };
+    let mut peer_archiver = create_archiver(&peer.bank, &peer.storage);
+    assert!((0..2).all(|_| peer_archiver.archive_segment().unwrap()));
+
+    let (bank, storage) = (peer.install_snapshot(), Arc::default());
+    let mut archiver = open_archiver(&bank, &storage);
+    let mut backfill = bank.store.get_reader().start_backfill().unwrap().unwrap();
+    assert_eq!(peer.copy_parts(&mut backfill, GapPartKind::Segments, 1).unwrap(), 2);
+    while !backfill.is_ahead_of_archive(OPTIONS.retention, 32 << 20) {
+        let index = backfill.get_next_index(GapPartKind::Blocks);
+        let query = backfill.create_part_query(GapPartKind::Blocks, index..index + 1);
+        assert!(
+            backfill.import_part(&query, &peer.find_answer(GetSnapshotPart::GapPart(query.clone())).unwrap()).unwrap()
+        );
+    }
+    let missing_heights = backfill.get_missing_heights();
+    assert!(!missing_heights.is_empty());
+    assert_eq!(backfill.get_adoption_status(OPTIONS), AdoptionStatus::WaitingForArchive);
+    archive_all(&mut archiver).unwrap();
+    assert!(!backfill.is_ahead_of_archive(OPTIONS.retention, 32 << 20));
+    assert_eq!(backfill.get_adoption_status(OPTIONS), AdoptionStatus::Permitted);
+
+    let bank = TestBank::open(bank.disk.copy_after_power_loss(), &bank.genesis).unwrap();
+    // The newest certificate was not synced.
+    bank.store.get_reader().record_certified(certify_checkpoint(bank.store.get_checkpoint())).unwrap();
+    let mut archiver = open_archiver(&bank, &storage);
+    assert_eq!(bank.store.get_reader().start_backfill().unwrap().unwrap().get_missing_heights(), missing_heights);
+    archive_all(&mut peer_archiver).unwrap();
+    peer.copy_gap(&bank).unwrap();
+    finish_recovery(&bank, &mut archiver, &peer);
+    // Each block is a segment, and the last block of the gap is copied.
+    assert!(storage.list_segments() == peer.storage.list_segments()[..75]);
+    assert!(read_with_archive(&bank) == read_all_tables(&peer.reference));
 }
 
 #[test]
