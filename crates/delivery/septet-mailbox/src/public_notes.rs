@@ -21,12 +21,14 @@ pub struct GetPublicNoteFilter {
     pub prefix_bits: u8,
     /// Positions in the note tree.
     pub positions: Range<u64>,
+    /// The time of the ledger's newest restart, or 0. A restart can give `positions` to other notes.
+    pub restart_time_ms: u64,
 }
 
 impl GetPublicNoteFilter {
     /// Returns the request for the cohort of the account with `key`. `prefix_bits` is at most [`MAX_COHORT_BITS`].
-    pub fn for_key(key: BucketKey, prefix_bits: u8, positions: Range<u64>) -> Self {
-        Self { prefix: (key.0 >> (ACCOUNT_KEY_BITS - prefix_bits)) as u16, prefix_bits, positions }
+    pub fn for_key(key: BucketKey, prefix_bits: u8, positions: Range<u64>, restart_time_ms: u64) -> Self {
+        Self { prefix: (key.0 >> (ACCOUNT_KEY_BITS - prefix_bits)) as u16, prefix_bits, positions, restart_time_ms }
     }
 
     /// Returns the prefixes of [`MAX_COHORT_BITS`] bits that the cohort includes, or `None` if its own is invalid.

@@ -12,7 +12,7 @@ use septet_api::endpoint::PROVING_KEY_PART;
 use septet_api::reads::{ContextContent, ContextRead, Share, Table};
 use septet_crypto::{AccountId, BankId, encode};
 use septet_ledger::{AccountBody, AccountKind, ProvenOperation, Sequence};
-use septet_mailbox::{GetPublicNoteFilter, GetTile, HostRequest as _};
+use septet_mailbox::{GetPublicNoteFilter, GetTile, HostRequest as _, RefusalCode};
 use septet_wallet::{ConnectionSettings, Options, SharedNetwork, generate_mnemonic_for_bank};
 use std::collections::{BTreeMap, BTreeSet};
 use std::{cell::Cell, fs, path::Path};
@@ -273,6 +273,16 @@ async fn searches_for_deposits_at_the_banks_only_if_a_host_has_seen_one() {
     sync_later().await;
     set_hosts(|| HostBehavior::Forward);
     wait_until("a sync finds the deposit", async || user.sync_balance().await == "15.00").await;
+
+    // A host that has missed a restart must not describe the lost blocks.
+    let hosts = network.connect_hosts();
+    let request = GetPublicNoteFilter { prefix: 0, prefix_bits: 0, positions: 0..1, restart_time_ms: 0 };
+    wait_until("the host answers", async || hosts.send_request("host-2", &request).await.is_ok()).await;
+    let request = GetPublicNoteFilter { restart_time_ms: 1, ..request };
+    let is_refused = async || {
+        hosts.send_request("host-2", &request).await.unwrap_err().get_code() == Some(RefusalCode::UnknownState)
+    };
+    wait_until("the host refuses", is_refused).await;
 }
 
 /// The wallets receive in different tiles of one window, and pay at different times.

@@ -164,7 +164,7 @@ impl Network {
         self.deliver_receipts(payee, operations.filter_map(|(committed, output)| output.and(Some(committed)))).await;
     }
 
-    fn connect_hosts(&self) -> MailboxClient {
+    pub fn connect_hosts(&self) -> MailboxClient {
         let discovery = Discovery::from_network(&self.devnet.network).unwrap().unwrap();
         MailboxClient::new(ObliviousClient::new(discovery, RelayOptions::new(None).unwrap()))
     }

@@ -95,7 +95,8 @@ impl Network {
         };
         let (address, cohort) = (self.state.keys.get_address(), self.get_cohort());
         let key = BucketKey::for_account(&self.get_account_tag());
-        let request = GetPublicNoteFilter::for_key(key, cohort.get_prefix_bits(), start..end);
+        let request =
+            GetPublicNoteFilter::for_key(key, cohort.get_prefix_bits(), start..end, self.get_restart_time_ms());
         let filters = hosts.fetch_public_note_filters(&address.encryption_key, &request).await;
         if filters.is_empty() || filters.iter().any(|filter| filter.may_contain(key)) {
             return Ok(None);

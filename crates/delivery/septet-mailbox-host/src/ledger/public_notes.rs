@@ -82,7 +82,7 @@ impl Ledger {
             let message = format!("{request:?} has no prefix of at most {MAX_COHORT_BITS} bits");
             Refusal::new(RefusalCode::MalformedRequest, message)
         })?;
-        let (mut receiver, restart_time_ms) = (self.public_notes.subscribe(), self.get_restart_time_ms());
+        let (mut receiver, restart_time_ms) = (self.public_notes.subscribe(), request.restart_time_ms);
         let has_end = |index: &PublicNoteIndex| {
             !index.prefixes.is_empty() && index.end >= request.positions.end && index.restart_time_ms == restart_time_ms
         };
@@ -171,7 +171,7 @@ mod tests {
         prefix_bits: u8,
         positions: Range<u64>,
     ) -> PublicNoteFilter {
-        let request = GetPublicNoteFilter::for_key(key, prefix_bits, positions);
+        let request = GetPublicNoteFilter::for_key(key, prefix_bits, positions, 0);
         index.compute_filter(request.list_prefixes().unwrap(), &request.positions)
     }
 
