@@ -12,8 +12,8 @@ use crate::scan::{Poll, Scanner};
 use crate::step::Step;
 use crate::{
     Answer, Change, Event, Failure, Input, Instruction, Keys, Output, PaymentGroup, PaymentId, PaymentRequest,
-    RecordReader, Request, RequestId, SentPayment, StorageError, attempts, get_ledger_prefix, import, notices,
-    paid_ids, planner, receiving, revocation, rollback, scan, settlement, snapshot,
+    RecordReader, Request, RequestId, SentPayment, StorageError, absorption, attempts, get_ledger_prefix, import,
+    notices, paid_ids, planner, receiving, revocation, rollback, scan, settlement, snapshot,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, EscrowPoint, LedgerId, Nullifier, Subaccount, TracingSecret, encoding::decode_versioned};
@@ -170,6 +170,8 @@ pub struct Account {
     pub(crate) floor: Option<Amount>,
     /// Whether it has had an [`Input::UpdateHolds`]. A command that only pays thus starts no burn next to its payment.
     pub(crate) may_burn: bool,
+    /// The notes that the last [`Input::AbsorbNotes`] has selected.
+    pub(crate) due_positions: BTreeSet<u64>,
     pub(crate) request_ids: RequestIds,
 }
 
@@ -227,6 +229,7 @@ impl Account {
             time_ms: 0,
             floor: None,
             may_burn: false,
+            due_positions: BTreeSet::new(),
             request_ids: RequestIds::default(),
         };
         for bytes in working_values {
@@ -429,6 +432,10 @@ impl Account {
             Input::UpdateHolds { amounts, time_ms } => {
                 self.progress.holds.update_amounts(amounts, time_ms);
                 (self.frozen_time_ms, self.may_burn) = (None, true);
+            }
+            Input::AbsorbNotes { time_ms } => {
+                self.frozen_time_ms = None;
+                absorption::select_due_notes(self, time_ms);
             }
             Input::ApplyRestart(restart) => rollback::apply_restart(self, step, &restart),
             Input::Answer(request, _) if request.0 < self.request_ids.first_valid => {}

@@ -21,6 +21,8 @@ pub(crate) struct Head {
     pub settlement_time_ms: u64,
     /// The same for the last state that no [`Action::Gather`] has created.
     pub gathering_start_ms: u64,
+    /// Whether the state's record announces that the account is parallel.
+    pub is_parallel: bool,
 }
 
 /// What the next proof of an attempt does besides absorbing its notes.

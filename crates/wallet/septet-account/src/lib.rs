@@ -4,6 +4,7 @@
 //! returns an [`UnsavedStep`], [`UnsavedStep::save`] stores its changes and only then releases the [`Request`]s, and the
 //! driver turns the result of each request into an [`Input`] of a later step. `journal/wallet-core.md` has the design.
 
+mod absorption;
 mod account;
 mod assembly;
 mod attempts;

@@ -62,6 +62,9 @@ pub enum Input {
     /// The account is not frozen, and has these amounts in a freeze list from block time `time_ms` or later. The wallet
     /// burns what is seized.
     UpdateHolds { amounts: Option<HeldAmounts>, time_ms: u64 },
+    /// The account is not frozen at block time `time_ms`. The wallet absorbs the notes that are two days old, or all
+    /// notes if the account is held. A payment cancels the absorptions that have not been submitted.
+    AbsorbNotes { time_ms: u64 },
     /// Undoes the lost blocks of a restart, once. It must precede every input that comes from the restarted ledger.
     ApplyRestart(RestartCutoff),
     /// The driver has just done something that could identify the wallet, such as reading its mailbox.

@@ -12,6 +12,8 @@ pub(crate) struct UnspentNote {
     pub note: Note,
     /// Banks have seen its nullifier, so only an operation that pays nothing may absorb it.
     pub is_exposed: bool,
+    /// The time of its block, or that of its import or revival.
+    pub time_ms: u64,
 }
 
 /// What the wallet knows of a position. Either fact can be learned first.
@@ -111,8 +113,9 @@ impl Notes {
     pub fn revive_note(&mut self, step: &mut Step, position: u64) -> bool {
         let PositionUse { note, sequence, is_spent, .. } = PositionUse::read(step, position);
         step.write_index(IndexKey::Position(position), &PositionUse { note, sequence, ..Default::default() });
-        note.filter(|_| is_spent)
-            .inspect(|&note| self.add_note(step, position, UnspentNote { note, is_exposed: true }));
+        note.filter(|_| is_spent).inspect(|&note| {
+            self.add_note(step, position, UnspentNote { note, is_exposed: true, time_ms: step.time_ms })
+        });
         self.notes.contains_key(&position)
     }
 
@@ -160,7 +163,7 @@ impl Notes {
         self.add_unreserved(position, unspent);
     }
 
-    fn add_unreserved(&mut self, position: u64, UnspentNote { note, is_exposed }: UnspentNote) {
+    fn add_unreserved(&mut self, position: u64, UnspentNote { note, is_exposed, .. }: UnspentNote) {
         if is_exposed || note.is_registered {
             self.urgent.insert(position);
         } else if self.free.insert((note.amount, position)) {

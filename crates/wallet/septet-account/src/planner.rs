@@ -1,5 +1,6 @@
 //! Chooses the next operation of each idle subaccount. A poor choice costs time, and cannot pay twice or lose money.
 
+use crate::absorption::{cancel_due_absorption, plan_due_absorption};
 use crate::attempts::start_attempt;
 use crate::chains::{Action, list_subaccounts};
 use crate::holds::plan_burn;
@@ -21,6 +22,7 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
     if account.chains[Subaccount::MAIN].head.is_none() {
         return plan_opening(account, step);
     }
+    cancel_due_absorption(account, step);
     for subaccount in list_subaccounts() {
         let chain = &account.chains[subaccount];
         if chain.attempt.is_none() && chain.is_exposed() {
@@ -52,6 +54,7 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
             plan_absorption(account, step, subaccount, Action::Absorb, positions);
         }
     }
+    plan_due_absorption(account, step);
 }
 
 /// The import follows the last flagged note. A frozen account cannot spend those, and imports so that payments can fail.
@@ -66,12 +69,18 @@ fn plan_import(account: &mut Account, step: &mut Step) {
     }
 }
 
+/// Returns whether subaccounts other than 0 may pay. A hold forbids that. So does a state of subaccount 0 that precedes the
+/// announcement, as after lost blocks, because a payment without a name note can still consume it.
+fn can_pay_in_parallel(account: &Account) -> bool {
+    account.floor.is_none() && account.chains[Subaccount::MAIN].head.is_some_and(|head| head.is_parallel)
+}
+
 /// Returns whether no subaccount can make the next payment with one note.
 fn is_gathering(account: &Account) -> bool {
     let note_amount = account.notes.list_free().next_back().map_or(0, |(amount, _)| u128::from(amount));
     account.payments.get_next_waiting().is_some_and(|instruction| {
         let required = u128::from(instruction.amount) + account.floor.map_or(0, u128::from);
-        let mut payers = list_subaccounts().filter(|&payer| account.floor.is_none() || payer == Subaccount::MAIN);
+        let mut payers = list_subaccounts().filter(|&payer| can_pay_in_parallel(account) || payer == Subaccount::MAIN);
         payers.all(|payer| account.chains[payer].get_balance() + note_amount < required)
     })
 }
@@ -85,7 +94,7 @@ fn plan_opening(account: &mut Account, step: &mut Step) {
     }
 }
 
-fn plan_absorption(
+pub(crate) fn plan_absorption(
     account: &mut Account,
     step: &mut Step,
     subaccount: Subaccount,
@@ -110,7 +119,7 @@ pub(crate) fn list_idle_subaccounts(account: &Account) -> Vec<Subaccount> {
 }
 
 /// Returns the first `candidates` that one operation of `subaccount` can absorb.
-fn select_notes(
+pub(crate) fn select_notes(
     account: &Account,
     subaccount: Subaccount,
     candidates: impl Iterator<Item = (Amount, u64)>,
@@ -150,7 +159,7 @@ fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
     let unfunded_count = idle.iter().filter(|&&subaccount| get_balance(subaccount) + note_amount < amount).count();
     let busy_count = account.chains.list_attempts().count();
     if let Some(&richest) = idle.last()
-        && account.floor.is_none()
+        && can_pay_in_parallel(account)
         && unfunded_count > list_pending_moves(account).count()
         && account.payments.count_waiting() >= MIN_PAYMENTS_PER_SUBACCOUNT * (busy_count + 2)
         && get_balance(richest) / 2 >= amount
@@ -160,7 +169,7 @@ fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
         return true;
     }
 
-    let may_pay = |subaccount: &&Subaccount| account.floor.is_none() || **subaccount == Subaccount::MAIN;
+    let may_pay = |subaccount: &&Subaccount| can_pay_in_parallel(account) || **subaccount == Subaccount::MAIN;
     let Some(&payer) = idle.iter().filter(may_pay).find(|&&payer| get_balance(payer) + note_amount >= required) else {
         plan_gathering(account, step, required, &idle);
         return false;
@@ -193,7 +202,7 @@ fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
 pub(crate) fn plan_gathering(account: &mut Account, step: &mut Step, required: u128, idle: &[Subaccount]) {
     let richest = list_subaccounts()
         .max_by_key(|&subaccount| (account.chains[subaccount].get_balance(), std::cmp::Reverse(subaccount)));
-    let target = richest.filter(|_| account.floor.is_none()).unwrap_or(Subaccount::MAIN);
+    let target = richest.filter(|_| can_pay_in_parallel(account)).unwrap_or(Subaccount::MAIN);
     if !idle.contains(&target) {
         return;
     }

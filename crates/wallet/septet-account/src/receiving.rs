@@ -126,7 +126,7 @@ pub(crate) fn credit_delivery(account: &mut Account, step: &mut Step, delivery: 
         Some(Reception::Verified { .. }) => {}
         None => record_payment(account, step, (reference, time_ms, &output), content),
     }
-    settlement::credit_note(account, step, position, UnspentNote { note, is_exposed }, Some(sequence));
+    settlement::credit_note(account, step, position, UnspentNote { note, is_exposed, time_ms }, Some(sequence));
 
     // Equal deposits have equal commitments, so a false location can name the position of another one.
     let is_taken = PositionUse::read(step, position).sequence.is_some_and(|other| other != sequence);

@@ -51,7 +51,7 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
     account.progress.is_parallel |= is_parallel;
     if is_next {
         account.chains[state.subaccount].head =
-            Some(Head { state, position, sequence, time_ms, settlement_time_ms, gathering_start_ms });
+            Some(Head { state, position, sequence, time_ms, settlement_time_ms, gathering_start_ms, is_parallel });
         if !is_own {
             revocation::record_copy(account);
         }
@@ -66,7 +66,7 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
             if let Some(SentPayment { reference, .. }) = payment {
                 credit_delivery(account, step, &Delivery { reference, time_ms, position, output }, Some(note));
             }
-            credit_note(account, step, position, UnspentNote { note, is_exposed: false }, None);
+            credit_note(account, step, position, UnspentNote { note, is_exposed: false, time_ms }, None);
         }
         if is_attributable || account.progress.has_frozen_attempt {
             let delay_ms = u64::from(MIN_WITHDRAWAL_DELAY_MS)

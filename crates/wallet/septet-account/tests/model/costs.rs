@@ -85,7 +85,7 @@ fn pays_a_payroll_in_linear_work_with_many_proofs_at_once() {
             assert_eq!(run_payments(world, PAYER, rows).iter().flatten().count(), row_count)
         });
         // Each move between subaccounts takes two operations, because a row has no input for a note.
-        assert!(counts.max_attempt_count == 16 && operation_count < row_count * 21 / 20 + 120);
+        assert!(counts.max_attempt_count == 16 && operation_count < row_count * 101 / 100 + 160);
         // A row occupies its subaccount for a delay of 2.25 s on average.
         let mean_attempt_count = row_count as u64 * 2_250 / (world.ledger.time_ms - start_ms);
         println!("{mean_attempt_count} attempts on average");

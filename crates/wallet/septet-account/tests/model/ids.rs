@@ -438,3 +438,35 @@ fn known_issue_old_copy_pays_without_the_nullifiers_of_a_lost_payment() {
         "banks can link the two payments"
     );
 }
+
+/// The lost payment has absorbed a note, so it lacks a name note, and anyone can submit it again.
+#[test]
+fn pays_a_name_once_beside_a_lost_payment_of_an_account_that_was_not_parallel() {
+    let mut world = create_world(Settings::default(), 100);
+    let [first, second] =
+        [0, 1].map(|number| pay_request(&world.create_request(1, number, 5, u64::MAX)).with_id(create_id(1)));
+    let earlier_ledger = world.ledger.clone();
+    world.replays.clear();
+    assert_eq!(run_payments(&mut world, PAYER, vec![first]), [Ok(5)]);
+    let (body, proof) = world.replays[0].clone();
+    world.lose_blocks(&earlier_ledger);
+    world.wallets[PAYER].settings = SHOP;
+    restore_wallet(&mut world, PAYER);
+    world.read_mailbox(PAYER);
+    world.make_deposit(PAYER, 1_000);
+    world.run_until_idle();
+    world.wallets[PAYER].events.clear();
+
+    // An unnamed payment takes subaccount 0, and is slower than the named one.
+    let other = pay_request(&world.create_request(1, 2, 7, u64::MAX));
+    world.pay_instructions(PAYER, vec![other]);
+    world.run_until(has_submission);
+    let delayed_messages = std::mem::take(&mut world.messages);
+    world.make_deposit(PAYER, 500);
+    world.pay_instructions(PAYER, vec![second]);
+    world.run_until_idle();
+    world.ledger.submit_operation(&body, &proof);
+    world.messages = delayed_messages;
+    world.run_until_idle();
+    assert_eq!((world.get_balance(PAYER).total, count_payments(&world)), (1_600 - 5 - 7, 2));
+}

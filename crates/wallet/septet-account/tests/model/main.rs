@@ -1,5 +1,6 @@
 //! Runs wallets against a model of the ledger. `SEPTET_SEEDS=START..END` selects the seeds of the random runs.
 
+mod absorption;
 mod costs;
 mod executor;
 mod ids;

@@ -260,13 +260,12 @@ impl World {
         wallet.inputs.extend(deliveries.copied().map(create_receipt_input).chain([Input::RecordAccess]));
     }
 
-    /// Gives the wallet its amounts in the freeze list, as a sync does.
+    /// Gives the wallet its amounts in the freeze list, and lets it absorb its due notes, as a sync does.
     pub fn read_freeze_list(&mut self, index: usize) {
         let (wallet, time_ms) = (&mut self.wallets[index], self.ledger.time_ms);
         if self.ledger.accounts[&wallet.account_id].restriction != Restriction::Frozen {
-            wallet
-                .inputs
-                .push(Input::UpdateHolds { amounts: self.ledger.get_held_amounts(wallet.account_id), time_ms });
+            let amounts = self.ledger.get_held_amounts(wallet.account_id);
+            wallet.inputs.extend([Input::UpdateHolds { amounts, time_ms }, Input::AbsorbNotes { time_ms }]);
         }
     }
 
