@@ -121,6 +121,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | File | Subject |
 |---|---|
 | [wallet-copies](wallet-copies.md) | How two copies of a wallet pay a name once, and what an old copy does about a lost one. |
+| [wallet-copies-review](wallet-copies-review.md) | A model review of those changes, when a sync absorbs notes, and how a sync could avoid its scan at the banks. |
 | [wallet-core](wallet-core.md) | The core of a wallet with account states, which does no I/O. |
 | [wallet-network](wallet-network.md) | How a wallet verifies relays, mailbox hosts and banks, and fails over between them. |
 | [wallet-leaks](wallet-leaks.md) | How a restore, a witness and a sync stopped naming operations, and which leaks must remain. |

@@ -1,5 +1,6 @@
 //! Everyday use, and recovery from the seed.
 
+use crate::common::TIMEOUT;
 use crate::gateway::{Exchange, HostBehavior};
 use crate::network::{HOME_BANK, Network};
 use crate::traffic::create_output;
@@ -159,9 +160,21 @@ async fn delivers_a_receipt_in_a_later_command_if_the_hosts_do_not_answer() {
     payer.gateways.set_host_policy(|request| {
         if request.path == "/v1/messages" { HostBehavior::DropRequest } else { HostBehavior::Forward }
     });
+    payer.set_connection(None, 100);
     payer.run_command(&["pay", &payee.get_address().to_string(), "--amount", "1"]).await;
+    payer.set_connection(None, TIMEOUT.as_secs() as u32);
     assert_eq!(payee.sync_balance().await, "0.00");
-    payer.gateways.set_host_policy(|_| HostBehavior::Forward);
+    // The hosts now store a message more slowly than the rest of the sync runs.
+    payer.gateways.set_host_policy(|request| {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        if request.path == "/v1/messages" {
+            tokio::spawn(async {
+                tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+                sender.send(()).ok();
+            });
+        }
+        HostBehavior::ForwardAfter(receiver)
+    });
     assert_eq!([payer.sync_balance().await, payee.sync_balance().await], ["99.00", "1.00"]);
 }
 

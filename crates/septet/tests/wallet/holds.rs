@@ -77,6 +77,7 @@ async fn pays_above_a_hold_and_burns_what_the_court_has_received() {
     pay_court("4", "second").await.unwrap();
     network.make_deposit(account, 50).await;
     wait_for_balance(&debtor, "0.50", json!("6.00")).await;
+    assert_eq!(debtor.open_wallet().get_status().note_count, 0, "the held account has not absorbed the deposit");
 
     let holds = run_query(&network, FindHolds(vec![account])).accounts.remove(0).unwrap();
     let inquiry = run_query(&network, GetInquiryId(holds.held_since)).unwrap();
@@ -93,4 +94,19 @@ async fn pays_above_a_hold_and_burns_what_the_court_has_received() {
     wait_for_balance(&debtor, "10.50", Value::Null).await;
     let expected = HoldTotals { account_count: 9_000, held: 9_000 * 600, seized: 450, burned: 450 };
     assert_eq!(run_query(&network, GetHoldTotals), expected);
+
+    // A listening wallet, such as a shop's, learns of a hold that follows its first sync.
+    let (wallet, first_sync) = (debtor.open_wallet(), tokio::sync::Notify::new());
+    let place_hold = async {
+        first_sync.notified().await;
+        assert_eq!(wallet.get_status().note_count, 1);
+        let rows = vec![create_hold_row(account, 700)];
+        commit_action(&network, OrderAction::Hold { is_urgent: true, rows }).await;
+        let has_absorbed = async || (wallet.get_status().held, wallet.get_status().note_count) == (700, 0);
+        wait_until("the listening wallet absorbs its note", has_absorbed).await;
+    };
+    tokio::select! {
+        () = place_hold => {}
+        result = wallet.listen(false, |result| _ = result.map(|()| first_sync.notify_one())) => panic!("{result:?}"),
+    }
 }

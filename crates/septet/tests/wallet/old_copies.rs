@@ -10,7 +10,9 @@ use septet_crypto::{AccountId, Address};
 use septet_ledger::ProvenOperation;
 use septet_wallet::{Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest};
 use serde_json::Value;
-use std::{collections::BTreeSet, fs, path::PathBuf, time::Duration};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
+use tokio::sync::Notify;
 
 /// The files of a wallet's directory.
 pub struct Backup(Vec<(PathBuf, Vec<u8>)>);
@@ -29,9 +31,7 @@ impl User {
 
     pub async fn restore_from_seed(&self) -> Value {
         self.delete_wallet().await;
-        let report = self.run_command(&["restore", "--seed-file", "seed.txt"]).await;
-        self.set_connection(None, crate::common::TIMEOUT.as_secs() as u32);
-        report
+        self.run_command(&["restore", "--seed-file", "seed.txt"]).await
     }
 
     /// Kills a command when it submits the payment that follows `skipped_count` others, and returns that payment.
@@ -143,19 +143,27 @@ async fn pays_no_row_twice_beside_a_delayed_payment() {
     let rows = [52, 23, 59, 41, 37, 29, 47, 31].map(|amount| (address.as_str(), amount));
     payer.write_batch(rows);
     payer.gateways.take_exchanges();
-    // The banks keep the first submission of each subaccount.
-    payer.set_connection(None, 3);
-    payer
-        .gateways
-        .set_policy(|exchange| if exchange.is_submission() { Behavior::DropRequest } else { Behavior::Forward });
-    assert_eq!(payer.get_error_code(&arguments).await, "pending");
+    // The banks keep the first submission of each subaccount. Its fourth request is a retry.
+    let (mut request_counts, signal) = (BTreeMap::<_, usize>::new(), Arc::new(Notify::new()));
+    let notifier = signal.clone();
+    payer.gateways.set_policy(move |exchange| {
+        let Some(operation) = exchange.to_operation() else { return Behavior::Forward };
+        *request_counts.entry(*get_account_body(&operation).transition.state_nullifier.0.as_bytes()).or_default() += 1;
+        if request_counts.len() > 1 && request_counts.values().all(|&request_count| request_count > 3) {
+            notifier.notify_one();
+        }
+        Behavior::DropRequest
+    });
+    tokio::select! {
+        () = signal.notified() => {}
+        result = payer.try_command(&arguments) => panic!("the batch has used one subaccount: {result:?}"),
+    }
     let submissions = payer.gateways.take_exchanges().into_iter().filter(Exchange::is_submission);
     let delayed_bodies: BTreeSet<_> = submissions.map(|exchange| exchange.body).collect();
-    assert!(delayed_bodies.len() > 1, "the batch has used one subaccount");
-    payer.gateways.set_policy(|_| Behavior::Forward);
 
     // With one row, the restored wallet has no need for most of its subaccounts.
     payer.restore_from_seed().await;
+    payer.gateways.set_policy(|_| Behavior::Forward);
     payer.write_batch([rows[1]]);
     assert_eq!(payer.pay_batch("second").await, 1);
     for body in delayed_bodies {

@@ -1,5 +1,6 @@
 //! A result or an error says what has happened.
 
+use crate::common::retry_until_ok;
 use crate::gateway::Behavior;
 use crate::network::Network;
 use crate::user::{User, get_text};
@@ -76,7 +77,12 @@ async fn names_a_committed_payment_whose_certificate_is_unavailable() {
     let reference = get_text(&user.run_command(&arguments).await["reference"]);
     user.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Overloaded));
     user.set_connection(None, 5);
-    let error = user.try_command(&arguments).await.unwrap_err();
+    // The timeout also applies to the hosts' context, without which the wallet cannot exclude a restart.
+    let error = retry_until_ok(async || {
+        let error = user.try_command(&arguments).await.unwrap_err();
+        if error["code"] == "unavailable" { Err(error) } else { Ok(error) }
+    })
+    .await;
     assert!(error["code"] == "pending" && get_text(&error["message"]).contains(&reference), "{error}");
 }
 

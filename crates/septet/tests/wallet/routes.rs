@@ -78,16 +78,20 @@ async fn pays_without_reads_at_banks_and_despite_each_failure() {
         let statistics = payer.get_shared_network().get_statistics();
         statistics.sum_traffic("bank/").request_count - statistics.sum_traffic("bank/payments").request_count
     };
-    // On this quiet ledger, the payee's opening can have added nodes to the lowest part of the payer's path.
-    payer.pay(create_instruction(&payee, "payment 0")).await.unwrap();
-    let initial_count = count_reads();
-    for index in 1..5 {
-        payer.pay(create_instruction(&payee, &format!("payment {index}"))).await.unwrap();
-    }
-    assert!(payer.wait_for_deliveries(TIMEOUT).await);
-    assert_eq!(count_reads(), initial_count, "{:?}", payer.get_shared_network().get_statistics());
+    // A payment reads at the banks if the hosts stall, or if the payee's opening has changed the lowest nodes of its path.
+    let mut payment_count = 0;
+    retry_until_ok(async || {
+        let initial_count = count_reads();
+        for _ in 0..5 {
+            payer.pay(create_instruction(&payee, &format!("payment {payment_count}"))).await.unwrap();
+            payment_count += 1;
+        }
+        assert!(payer.wait_for_deliveries(TIMEOUT).await);
+        if count_reads() == initial_count { Ok(()) } else { Err(payer.get_shared_network().get_statistics()) }
+    })
+    .await;
     payee.sync(SyncOptions::default()).await.unwrap();
-    assert_eq!(payee.get_status().available, 10_005);
+    assert_eq!(payee.get_status().available, 10_000 + payment_count);
 
     // The first copy's id is a duplicate, and the second copy's state is spent.
     let repeated = create_instruction(&payee, "payment 3");

@@ -109,6 +109,7 @@ impl User {
             arguments.iter().any(|name| ["--proxy", "--allow-direct-connection"].contains(name));
         if arguments.first() == Some(&"restore") && !has_connection_option {
             command.args(self.relay_proxy.iter().flat_map(|address| ["--proxy", address]));
+            command.args(["--timeout-seconds", &TIMEOUT.as_secs().to_string()]);
         }
         command
     }

@@ -131,7 +131,8 @@ impl SharedNetwork {
         Ok(hosts.ok_or(septet_mailbox_client::HostError::NoHost)?)
     }
 
-    pub(crate) fn get_timeout(&self) -> Duration {
+    /// Returns the settings' `timeout_seconds`.
+    pub fn get_timeout(&self) -> Duration {
         Duration::from_secs(self.state.settings.timeout_seconds.into())
     }
 

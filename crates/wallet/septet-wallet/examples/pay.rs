@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use septet_ledger::view::CommittedOperation;
 use septet_ledger::{CommitCertificate, CommitteeChain, Genesis, Operation, WithChanges};
 use septet_wallet::{Instruction, Options, PaymentRequest, Wallet};
-use std::{env, path::Path, time::Duration};
+use std::{env, path::Path};
 
 #[tokio::main]
 async fn main() -> Result<()> {
@@ -33,7 +33,7 @@ async fn main() -> Result<()> {
     verify_offline(wallet.get_genesis(), &operation, &certificate.to_bytes())?;
     println!("{} is committed", paid.payment.reference);
     // The payee learns of the payment from its receipt. The next sync sends one that has not arrived by then.
-    wallet.wait_for_deliveries(Duration::from_secs(2)).await;
+    wallet.wait_for_deliveries(wallet.get_delivery_timeout()).await;
     Ok(wallet.close()?)
 }
 

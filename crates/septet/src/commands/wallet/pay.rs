@@ -12,10 +12,6 @@ use septet_wallet::{
 use serde_json::json;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
-
-/// How long a command waits for the payees' mailbox hosts after it has printed its result.
-const DELIVERY_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct Pay {
@@ -154,7 +150,7 @@ pub(super) async fn finish_payments(context: &Context, wallet: &Wallet, has_repe
     if has_repetition {
         wallet.wait_for_operations().await;
     }
-    wallet.wait_for_deliveries(DELIVERY_TIMEOUT).await;
+    wallet.wait_for_deliveries(wallet.get_delivery_timeout()).await;
     if let Some(cause) = wallet.get_delivery_failure() {
         context.output.print_notice(format!(
             "A payee may not know of its payment yet: {cause}. Each `septet wallet sync` sends the receipt again for \

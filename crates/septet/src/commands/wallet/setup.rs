@@ -25,14 +25,18 @@ struct NetworkOptions {
     /// If no relay works, reach banks outside loopback without a proxy, which shows them your network address
     #[arg(long, conflicts_with = "proxy")]
     allow_direct_connection: bool,
+    /// How long this wallet waits for the network. Raise it for a slow connection or device
+    #[arg(long, value_name = "SECONDS", default_value_t = ConnectionSettings::default().timeout_seconds)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..))]
+    timeout_seconds: u32,
 }
 
 impl NetworkOptions {
     fn read_network(self) -> Result<(NetworkFile, ConnectionSettings)> {
-        let Self { network, proxy: proxy_address, allow_direct_connection } = self;
+        let Self { network, proxy: proxy_address, allow_direct_connection, timeout_seconds } = self;
         Ok((
             files::read_json(&network)?,
-            ConnectionSettings { proxy_address, allow_direct_connection, ..Default::default() },
+            ConnectionSettings { proxy_address, allow_direct_connection, timeout_seconds },
         ))
     }
 }

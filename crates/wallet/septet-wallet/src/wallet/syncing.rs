@@ -8,10 +8,6 @@ use septet_wallet_network::Mail;
 use std::{convert::Infallible, time::Duration};
 use tokio::time::{sleep, timeout};
 
-/// It covers the longest random delay, a proof and a commit.
-const OPERATION_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a sync waits for work at the hosts that any later sync can repeat.
-const HOST_TIMEOUT: Duration = Duration::from_secs(10);
 /// The pause of a listening wallet after a failure.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// A listening wallet acknowledges its messages at this interval, and looks for deposits and freezes.
@@ -47,6 +43,13 @@ impl Draft<'_> {
         }
     }
 
+    /// Starts the absorption of the notes that were due at the last sync.
+    fn absorb_notes(&mut self) {
+        let status = self.store.get_status();
+        let time_ms = status.synced_time_ms.filter(|_| !status.is_frozen && status.note_count > 0);
+        self.inputs.extend(time_ms.map(|time_ms| Input::AbsorbNotes { time_ms }));
+    }
+
     /// Saves `mail` together with the cursors that follow it, and returns whether more follows.
     fn accept_mail(&mut self, mail: Mail) -> bool {
         self.store.state.is_snapshot_outdated |= !mail.inputs.is_empty();
@@ -60,6 +63,17 @@ impl Draft<'_> {
 }
 
 impl Wallet {
+    /// Returns the timeout of work that any later sync can repeat. The default of 10 s covers the longest random delay,
+    /// a proof and a commit.
+    fn get_background_timeout(&self) -> Duration {
+        self.get_shared_network().get_timeout() / 2
+    }
+
+    /// Returns how long a program should wait in [`Self::wait_for_deliveries`] before it exits, which is 2 s by default.
+    pub fn get_delivery_timeout(&self) -> Duration {
+        self.get_shared_network().get_timeout() / 10
+    }
+
     /// Loads the core, which needs the ledger's escrow key.
     pub(super) async fn load_core(&self) -> Result<()> {
         if !self.engine.read_store(|store| Ok(store.account.is_some())).await? {
@@ -277,21 +291,27 @@ impl Wallet {
         self.complete_pending_work().await
     }
 
-    /// Completes the pending payments and their deliveries, and acknowledges the mailboxes. The first call also opens
-    /// the account, and migrates its notes of the first circuit.
+    /// Completes the pending payments and their deliveries, absorbs the notes that are two days old or that a hold
+    /// needs, and acknowledges the mailboxes. The first call also opens the account, and migrates its notes of the first
+    /// circuit.
     pub async fn complete_pending_work(&self) -> Result<()> {
         let (engine, failure_count) = (&self.engine, self.engine.get_failure_count());
         let complete_operations = async {
             engine.wait_until(failure_count, |_, status| status.pending_count == 0 && status.is_ready()).await?;
+            let absorb_notes = |draft: &mut Draft<'_>| {
+                draft.absorb_notes();
+                Ok(())
+            };
+            engine.run_command(Vec::new(), absorb_notes).await?;
             self.wait_for_operations().await;
             Ok(())
         };
         // The messages stay at a host that fails, and the next sync acknowledges them.
         let use_hosts = async {
-            timeout(HOST_TIMEOUT, self.update_hosts()).await.ok();
+            timeout(self.get_background_timeout(), self.update_hosts()).await.ok();
         };
         let (result, ()) = tokio::join!(complete_operations, use_hosts);
-        self.complete_note_paths().await;
+        tokio::join!(self.complete_note_paths(), self.wait_for_deliveries(self.get_delivery_timeout()));
         match result {
             // The status shows a freeze, and a wallet without a circuit still receives.
             Err(WalletError::Frozen | WalletError::UnsupportedCircuit(_)) => Ok(()),
@@ -300,11 +320,22 @@ impl Wallet {
         }
     }
 
-    /// Waits a few seconds for the operations that pay nothing: those that absorb notes, replace an abandoned attempt,
-    /// or record another name of a paid request. Returns whether all have ended. Any later command continues them.
+    /// Waits for the operations that pay nothing: those that absorb notes, replace an abandoned attempt, or record another
+    /// name of a paid request. Returns whether all have ended. It waits for half of `timeout_seconds`, and again after each
+    /// absorption. Any later command continues those that have been submitted.
     pub async fn wait_for_operations(&self) -> bool {
-        let wait = self.engine.wait_until(self.engine.get_failure_count(), |activity, _| activity.attempt_count == 0);
-        matches!(timeout(OPERATION_TIMEOUT, wait).await, Ok(Ok(())))
+        let failure_count = self.engine.get_failure_count();
+        loop {
+            let note_count = self.get_status().note_count;
+            let wait = self.engine.wait_until(failure_count, |activity, status| {
+                activity.attempt_count == 0 || status.note_count < note_count
+            });
+            if !matches!(timeout(self.get_background_timeout(), wait).await, Ok(Ok(()))) {
+                return false;
+            } else if self.engine.activity.borrow().attempt_count == 0 {
+                return true;
+            }
+        }
     }
 
     /// Waits up to `max_duration` for the home bank to register the account, and then syncs.
@@ -361,6 +392,8 @@ impl Wallet {
         tokio::try_join!(self.receive_public_notes(false), find_operations)?;
         let finish = move |draft: &mut Draft<'_>| {
             draft.store.state.synced_time_ms = Some(time_ms);
+            draft.update_holds(time_ms);
+            draft.absorb_notes();
             Ok(())
         };
         self.engine.run_command(Vec::new(), finish).await?;
@@ -379,7 +412,9 @@ impl Wallet {
             |account: &Account| (Vec::from_iter(account.list_note_positions()), account.list_witness_positions());
         let read_positions = move |store: &Store| Ok(store.account.as_ref().map(list_positions));
         if let Ok(Some((positions, kept_positions))) = self.engine.read_store(read_positions).await {
-            timeout(HOST_TIMEOUT, self.engine.network.complete_paths(&positions, &kept_positions)).await.ok();
+            timeout(self.get_background_timeout(), self.engine.network.complete_paths(&positions, &kept_positions))
+                .await
+                .ok();
         }
     }
 }
