@@ -9,13 +9,17 @@ import lzma
 import sys
 from collections import Counter, defaultdict
 
+import book_rules
 import delivery_rules
+import hold_rules
 import ledger_format
 import ledger_rules
 import operation_rules
 import order_rules
 import payment_rules
+import seeded_order_violations  # noqa: F401 (it adds to SEEDED_VIOLATIONS)
 import shop_rules
+import statement_rules
 from history import History
 from ledger_format import Json
 from seeded_violations import SEEDED_VIOLATIONS
@@ -29,10 +33,14 @@ CHECKS = [
     shop_rules.check_shop,
     payment_rules.check_histories,
     delivery_rules.check_deliveries,
+    delivery_rules.check_final_reads,
     shop_rules.check_refunds,
     shop_rules.check_failed_transfers,
     payment_rules.check_payouts,
     order_rules.check_orders,
+    hold_rules.check_holds,
+    statement_rules.check_statements,
+    book_rules.check_books,
     operation_rules.check_availability,
     operation_rules.check_command_errors,
     operation_rules.check_generator,
@@ -77,6 +85,8 @@ def main() -> int:
         f"{len(changes)} committee changes, {len(events['order_wait'])} orders"
     )
     print("faults:", dict(Counter(fault["name"] for fault in events["fault"])))
+    print("committed orders:", dict(Counter(history.orders[order_id]["kind"] for order_id in history.cutoffs)))
+    print("shard faults:", dict(Counter(fault["name"] for fault in events["shard_fault"])))
     print("service faults:", dict(Counter(f"{fault['name']} {fault['service']}" for fault in events["service_fault"])))
     for rule, count in sorted(history.counts.items()) if arguments.print_counts else ():
         print(f"{count:8} {rule}")

@@ -13,7 +13,9 @@ from typing import Any
 
 import ledger_format
 from cluster import Cluster
-from ledger_format import BANKS, Json
+from debtor import Debtor
+from hold_officers import HoldOfficers
+from ledger_format import BANKS, COURT, Json
 from officers import Officers
 from recorder import RETRY_TIMEOUT_S, Connection, Task
 from recording_proxy import GatewayKeys
@@ -34,6 +36,9 @@ class Clients:
         names = [f"payer-{index}" for index in range(arguments.payer_count)]
         self.wallets = {name: Wallet(self, name) for name in names + ["double", "held", "shop", "probe", "probe-payee"]}
         self.payers, self.shop = [self.wallets[name] for name in names], Shop(self)
+        self.debtors = [Debtor(self, f"debtor-{index}") for index in range(arguments.debtor_count)]
+        self.court, self.hold_officers = Debtor(self, COURT), HoldOfficers(self)
+        self.wallets |= {wallet.name: wallet for wallet in [*self.debtors, self.court]}
         self.ledger_id = bytes.fromhex(
             json.loads(self.connect_to_bank(1).send_request("/v1/checkpoint")[1])["checkpoint"]["ledger_id"]
         )
@@ -177,7 +182,10 @@ class Clients:
 
     def list_tasks(self) -> list[Task]:
         return [
-            *[(wallet.run_actions,) for wallet in self.payers],
+            *[(wallet.run_actions,) for wallet in [*self.payers, *self.debtors]],
+            *[(self.hold_officers.enter_orders_repeatedly,)] * 2,
+            (self.hold_officers.place_routine_holds,),
+            (self.hold_officers.order_statements_repeatedly,),
             (self.wallets["double"].spend_twice_repeatedly,),
             (self.replay_payments,),
             (self.replay_payments,),

@@ -154,7 +154,7 @@ class ServiceProcess(BankProcess):
 
 
 class ShardProcess(BankProcess):
-    """A shard machine. Its directory is on its bank's disk, so it shares that bank's power losses."""
+    """A shard machine. It has its own disk, and also shares its bank's kills, pauses, slow syncs and power losses."""
 
     def __init__(self, cluster: Cluster, bank: int, index: int) -> None:
         self.address = f"127.0.{bank}.1:{SHARD_BASE_PORT + 2 * index}"
@@ -162,7 +162,8 @@ class ShardProcess(BankProcess):
         super().__init__(cluster, bank, "shard", index, settings, 41009 + 10 * bank)
         self.name = f"{bank}-shard{index}"
         self.log_path = self.log_path.with_stem(self.name)
-        self.directory = cluster.get_directory(bank) / f"shard-{index}"
+        self.disk = Disk(cluster.work_directory / f"{self.name}.img", cluster.work_directory / self.name)
+        self.directory = self.disk.mount_point / "shards"
         self.key_path = cluster.work_directory / f"shard-{bank}.key"
 
     def build_command(self) -> list[str]:
@@ -204,6 +205,9 @@ class Cluster:
 
     def list_processes(self, banks: Container[int] = BANKS, roles: Container[str] | None = None) -> list[BankProcess]:
         return [item for item in self.processes if item.bank in banks and (roles is None or item.role in roles)]
+
+    def list_shard_machines(self, banks: Container[int]) -> list[ShardProcess]:
+        return [machine for machine in self.shard_machines if machine.bank in banks]
 
     def prepare_banks(self) -> None:
         arguments, work_directory = self.arguments, self.work_directory
@@ -257,10 +261,9 @@ class Cluster:
         self.processes += self.services.values()
 
     def create_shard_machines(self, bank: int) -> None:
-        """Banks with an even number get one machine more than --shard-machine-count."""
-        if not (count := self.arguments.shard_machine_count):
+        counts = self.arguments.shard_machine_counts
+        if not (machines := [ShardProcess(self, bank, index) for index in range(counts[(bank - 1) % len(counts)])]):
             return
-        machines = [ShardProcess(self, bank, index) for index in range(count + 1 - bank % 2)]
         for words in (["init"], ["add", "--no-wait", *[machine.address for machine in machines]]):
             command = ["septet", "shard", *words, "--directory", str(self.get_directory(bank))]
             subprocess.run(command, check=True, capture_output=True)
@@ -318,8 +321,8 @@ class Cluster:
             time.sleep(1)
         hold_path.unlink(missing_ok=True)
 
-    def set_packet_rules(self, rules: list[str]) -> None:
-        script = "table ip faults\ndelete table ip faults\ntable ip faults {\nchain output {\n"
+    def set_packet_rules(self, rules: list[str], table: str = "faults") -> None:
+        script = f"table ip {table}\ndelete table ip {table}\ntable ip {table} {{\nchain output {{\n"
         script += "type filter hook output priority 0;\n" + "\n".join(rules) + "\n}\n}\n"
         subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
 

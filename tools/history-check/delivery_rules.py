@@ -5,11 +5,10 @@ from __future__ import annotations
 import itertools
 from collections import Counter
 
-from history import History, parse_amount
+from history import History, parse_amount, parse_time_ms
 from ledger_format import HOSTS, Json, parse_sequence
+from service_faults import DATA_LOSSES
 
-# A payee looks a notice up 15 s after its anchor, and after a random delay of up to 4.5 s.
-DELIVERY_TIMEOUT_S = 30
 # A service that has been started again is ready after this time.
 RECOVERY_S = 5
 
@@ -28,12 +27,12 @@ def is_delivery_due(history: History, intent: Json, sync: Json) -> bool:
     """Returns whether one host has stored the payment of `intent` in time, has kept it, and has answered `sync`."""
     start: float = intent.get("start") or intent["end"]
     commit_time = history.commit_times_ms[history.commits[intent["memo"]]] / 1000
-    # The intervals between the lookups of a notice double, so the next can follow after as long as the commit took.
-    due_time = commit_time + max(commit_time - start, 0) + DELIVERY_TIMEOUT_S
+    # A sync looks up every open notice, so it has each announced payment up to the time that its balance shows.
+    is_earlier = commit_time < min(sync["sync_start"], parse_time_ms(sync["balance"]["synced_time"]) / 1000)
     erased_hosts = {
-        fault["service"] for fault in history.list_service_faults(start, sync["end"]) if fault["name"] == "erase"
+        fault["service"] for fault in history.list_service_faults(start, sync["end"]) if fault["name"] in DATA_LOSSES
     }
-    return due_time < sync["sync_start"] and any(
+    return is_earlier and any(
         is_reachable(history, host, start, commit_time + RECOVERY_S)
         and is_reachable(history, host, sync["sync_start"], sync["end"])
         for host in set(HOSTS) - erased_hosts
@@ -52,3 +51,33 @@ def check_deliveries(history: History) -> None:
                 history.require(counts[sequence] <= 1, "delivered_twice", context, sync)
                 if sequence in history.commit_times_ms and is_delivery_due(history, intent, sync):
                     history.require(counts[sequence], "undelivered_payment", context, sync)
+
+
+def list_retained_events(history: History, event_type: str) -> list[Json]:
+    """Returns the requests or imports of committed payments that no restore has removed before the `full` read."""
+    syncs = {sync["wallet"]: sync for sync in history.list_successes("history") if sync["stage"] == "full"}
+    return [
+        event
+        for event in history.list_successes(event_type)
+        if event["memo"] in history.commits
+        and (sync := syncs.get(event["wallet"]))
+        and not any(
+            item["wallet"] == event["wallet"] and event["start"] < item["end"] < sync["end"]
+            for item in history.events["wallet_replacement"]
+        )
+    ]
+
+
+def check_final_reads(history: History) -> None:
+    """Checks the reads that precede the final scan, which no fault of a relay or a host excuses."""
+    sequences = {
+        (sync["wallet"], sync["stage"]): {parse_sequence(row["reference"]) for row in sync["result"]}
+        for sync in history.list_successes("history")
+    }
+    for event_type, rule in ("request", "requested_payment_not_found"), ("receive", "imported_payment_not_found"):
+        for event in list_retained_events(history, event_type):
+            is_found = history.commits[event["memo"]] in sequences[event["wallet"], "full"]
+            history.require(is_found, rule, f"{event['memo']} of {event['wallet']}", event)
+    for name in history.accounts:
+        lost = sequences.get((name, "full"), set()) - sequences.get((name, "restored"), set())
+        history.require(not lost, "payment_lost_by_restore", f"{name} lacks the entries {sorted(lost)}")

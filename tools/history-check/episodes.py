@@ -8,6 +8,7 @@ from contextlib import ExitStack
 
 from governance import Governance
 from ledger_format import BANKS
+from shard_faults import lose_shard_machines
 
 # A bank with a transient fault stays honest. A bank with a destructive one counts toward the two tolerated faults.
 TRANSIENT_FAULTS = [
@@ -94,8 +95,9 @@ class EpisodeRunner:
                 )
             elif kind == SHARD_EPISODE:
                 banks = list(BANKS)
-                stack.enter_context(self.injector.record_fault(kind, banks))
-                stack.enter_context(self.injector.lose_shard_machines())
+                # A bank that lacks one shard machine is not faulty, so no rule may excuse a failure.
+                stack.enter_context(self.injector.record_fault(kind, []))
+                stack.enter_context(lose_shard_machines(self.cluster, self.random))
                 self.cluster.wait_for_new_entry(honest_banks)
             elif kind == "split":
                 banks = self.random.sample(BANKS, 7)

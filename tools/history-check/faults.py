@@ -198,11 +198,14 @@ class FaultInjector:
                 process.send_signal(signal.SIGSTOP)
             for process in processes:
                 process.stop_process()
+        disks = [self.cluster.disks[bank] for bank in banks]
+        disks += [machine.disk for machine in self.cluster.list_shard_machines(banks)]
+        for disk in disks:
+            disk.drop_unsynced_writes()
         for bank in banks:
-            self.cluster.disks[bank].drop_unsynced_writes()
             self.cluster.set_disk_faults(bank)
-        for bank in banks:
-            self.cluster.disks[bank].remount_image()
+        for disk in disks:
+            disk.remount_image()
         yield
         for process in processes:
             process.start_process()
@@ -278,24 +281,6 @@ class FaultInjector:
                 "fault_detail", corrupted=str(path.relative_to(directory)), mode=mode, offset=offset, size=len(data)
             )
         yield
-
-    @contextmanager
-    def lose_shard_machines(self) -> Iterator[None]:
-        """Kills, pauses or erases one machine of every bank. It erases only first ones, so no shard is lost."""
-        name = self.random.choice(["kill", "pause", "erase"])
-        index = 0 if name == "erase" else self.random.randrange(self.arguments.shard_machine_count)
-        machines = [machine for machine in self.cluster.shard_machines if machine.worker_index == index]
-        self.recorder.write_event("fault_detail", shard_fault=name, machine_index=index)
-        with ExitStack() as stack:
-            for machine in machines:
-                if name == "pause":
-                    machine.send_signal(signal.SIGSTOP)
-                    stack.callback(machine.send_signal, signal.SIGCONT)
-                else:
-                    stack.enter_context(self.stop_processes([machine]))
-                if name == "erase":
-                    shutil.rmtree(machine.directory)
-            yield
 
     def get_backup_path(self, bank: int, name: str) -> Path:
         return self.cluster.work_directory / f"backup-{bank}-{name}"

@@ -8,9 +8,9 @@ import time
 
 import ledger_format
 from clients import Clients
-from delivery_rules import DELIVERY_TIMEOUT_S
 from ledger_format import BANKS, Json
 from recorder import names_former_operator
+from shard_faults import list_sharded_banks, wait_for_shards
 from wallet import Wallet
 
 
@@ -39,7 +39,7 @@ def read_bank(clients: Clients, bank: int, entry_count: int, order_deadline: flo
     for order in clients.officers.orders:
         is_complete = clients.officers.read_order(order, bank, order_deadline if order.get("is_committed") else 0)
         clients.recorder.write_event("final_order", is_complete=is_complete, order_id=order["order_id"], bank=bank)
-        if order.get("is_committed") and bank in order["recipients"]:
+        if order.get("is_committed") and (bank in order["recipients"] or ("rows" in order and bank == 1)):
             path = clients.cluster.work_directory / f"{order['order_id']}-{bank}.evidence"
             result = clients.recorder.run_command(
                 "download",
@@ -82,6 +82,15 @@ def read_bank(clients: Clients, bank: int, entry_count: int, order_deadline: flo
     clients.recorder.run_command(
         "key_status", "key", "status", "--directory", clients.cluster.get_directory(bank), bank=bank
     )
+    maker = clients.cluster.select_officer(bank, "maker")
+    clients.recorder.retry_command("books", "books", "positions", *maker, bank=bank)
+    options: list[object] = ["--limit", 10_000]
+    while (page := clients.recorder.retry_command("book_events", "books", "events", *options, *maker, bank=bank))[
+        "has_more"
+    ]:
+        options[2:] = "--cursor", page["cursor"]
+    if bank in list_sharded_banks(clients.cluster):
+        wait_for_shards(clients.cluster, bank, is_final=True)
     clients.recorder.run_command(
         "final_payouts",
         "customer",
@@ -95,11 +104,13 @@ def read_bank(clients: Clients, bank: int, entry_count: int, order_deadline: flo
 
 def read_final_state(clients: Clients) -> None:
     def read_wallet(wallet: Wallet) -> None:
-        wallet.sync_wallet(*["--full"] * (wallet.name in ("double", "held")))
+        """Each stage has its own rule, so that no stronger read hides what a weaker one must find."""
+        wallet.sync_wallet(stage="ordinary")
+        wallet.import_receipts()
+        wallet.sync_wallet("--full", stage="full")
         wallet.paid_commands = []
-        wallet.restore_from_seed()
-        # Only the scan finds a payment that both hosts have missed or lost.
-        wallet.sync_wallet("--scan", is_final=True)
+        wallet.restore_from_seed(stage="restored")
+        wallet.sync_wallet("--scan", stage="scanned")
 
     clients.cluster.wait_until_ready()
     clients.cluster.wait_for_services()
@@ -107,12 +118,15 @@ def read_final_state(clients: Clients) -> None:
         clients.submit_payment(intent, random.choice(BANKS))
     clients.recorder.run_tasks([(wallet.repeat_deferred_payments,) for wallet in clients.payers])
     clients.recorder.run_tasks([(clients.shop.read_final_state,)])
+    clients.recorder.run_tasks([(clients.hold_officers.release_debtor, debtor) for debtor in clients.debtors])
+    clients.recorder.run_tasks([(read_wallet, wallet) for wallet in clients.wallets.values()])
+    emptied_wallets = [*clients.debtors, clients.court]
+    clients.recorder.run_tasks([(wallet.withdraw_balance,) for wallet in emptied_wallets])
     claims = {*clients.officers.paid_claims, *clients.officers.claims.queue}
     clients.recorder.run_tasks(
         [(clients.officers.pay_out_claim, bank, claim, reference) for bank, claim, reference in claims]
     )
-    time.sleep(DELIVERY_TIMEOUT_S)
-    clients.recorder.run_tasks([(read_wallet, wallet) for wallet in clients.wallets.values()])
+    clients.hold_officers.order_final_statements()
     entry_count = clients.read_entry_count()
     clients.recorder.write_event(
         "committees", chain=clients.connect_to_bank(1).send_request("/v1/committees/0")[1].hex()

@@ -8,14 +8,22 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable
 from datetime import datetime
 from decimal import Decimal
+from typing import TYPE_CHECKING
 
 import ledger_format
-from ledger_format import BANKS, Json, parse_sequence
+from ledger_format import BANKS, COURT, Json, parse_sequence
 from recorder import get_error_code
+
+if TYPE_CHECKING:
+    from hold_model import HoldModel
 
 
 def parse_amount(text: str) -> int:
     return int(Decimal(text) * 100)
+
+
+def format_amount(minor_units: int) -> str:
+    return f"{minor_units // 100}.{minor_units % 100:02}"
 
 
 def parse_time_ms(text: str) -> int:
@@ -43,6 +51,12 @@ class History:
         self.start_time: float = events["run_start"][0]["end"]
         self.intents: dict[str, Json] = {intent["memo"]: intent for intent in events["intent"]}
         self.accounts: dict[str, str] = {wallet["name"]: wallet["account_id"] for wallet in events["wallet"]}
+        self.home_banks: dict[str, int] = {wallet["name"]: wallet["home_bank"] for wallet in events["wallet"]}
+        self.orders: dict[str, Json] = {order["order_id"]: order for order in events["order"]}
+        # The sequence number of each committed order.
+        self.cutoffs: dict[str, int] = {}
+        self.hold_model: HoldModel
+        self.deposit_sequences = {event["result"]["sequence"] for event in self.list_successes("deposit")}
         self.byzantine_banks: set[int] = {
             bank for fault in events["fault_start"] if fault["name"] == "byzantine" for bank in fault["banks"]
         }
@@ -79,6 +93,16 @@ class History:
     def list_service_faults(self, start: float, end: float) -> list[Json]:
         faults = [fault for fault in self.events["service_fault"] if fault["start"] <= end and start <= fault["end"]]
         return sorted(faults, key=lambda fault: fault["start"])
+
+    def get_entry_counts(self, start: float, end: float) -> tuple[int, int]:
+        """Returns the greatest entry count that any bank had served by each of the two times."""
+        first, last = (max(item.get_value(time) for item in self.served_entry_counts.values()) for time in (start, end))
+        return first, last
+
+    def is_seizure_row(self, wallet: str, row: Json) -> bool:
+        """Returns whether `row` of the history of `wallet` is a burn, or the proceeds of a seizure."""
+        is_proceeds = row["kind"] == "deposit" and parse_sequence(row["reference"]) not in self.deposit_sequences
+        return bool(row["kind"] == "seizure" or (wallet == COURT and is_proceeds))
 
     def is_byzantine(self, event: Json) -> bool:
         return any(

@@ -17,6 +17,8 @@ QUORUM = 5
 BANKS = range(1, 8)
 RELAYS = ("relay-1", "relay-2")
 HOSTS = ("host-1", "host-2")
+# The wallet that receives all seizures.
+COURT = "court"
 ACCOUNT_VARIANT, SWEEP_VARIANT = 4, 5
 # The offset of an account operation's kind, and its size by that kind: private, opening or burn.
 KIND_OFFSET, ACCOUNT_BODY_SIZES = 811, (885, 908, 852)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import base64
 import queue
 import random
 import threading
@@ -9,15 +10,21 @@ import time
 from collections.abc import Sequence
 from typing import TYPE_CHECKING, Any
 
+from history import format_amount
 from ledger_format import BANKS, Json
 from recorder import RETRY_TIMEOUT_S, get_error_code, names_former_operator
-from wallet import format_amount
 
 if TYPE_CHECKING:
     from clients import Clients
 
 # A withdrawal's home bank, claim and reference.
 Claim = tuple[int, str, str]
+KINDS_WITH_RESULT = ("reveal", "identify", "statement")
+
+
+def is_refused_row(order: Json, result: Any) -> bool:
+    """Returns whether a console has refused a row, as it may after an expiry or a concurrent order."""
+    return "rows" in order and get_error_code(result) == "invalid_targets"
 
 
 class Officers:
@@ -124,11 +131,13 @@ class Officers:
         while True:
             detail = self.recorder.run_command("order_state", "order", "show", order["order_id"], *maker, **fields)
             result = {}
-            if order["kind"] in ("reveal", "identify"):
+            if order["kind"] in KINDS_WITH_RESULT:
                 result = self.recorder.run_command(
-                    "order_result", "order", "result", order["order_id"], "--limit", 1000, *maker, **fields
+                    "order_result", "order", "result", order["order_id"], "--limit", 100_000, *maker, **fields
                 )
-            has_result = bank not in order["recipients"] or "items" in result or names_former_operator(result)
+            elif "rows" in order:
+                self.recorder.run_command("outcomes", "order", "outcomes", order["order_id"], *maker, **fields)
+            has_result = bank not in order["recipients"] or not get_error_code(result) or names_former_operator(result)
             is_complete = detail.get("order", {}).get("sequence") is not None and has_result
             if is_complete or time.time() > deadline:
                 return is_complete
@@ -146,10 +155,45 @@ class Officers:
                 order["is_committed"] = order.get("is_committed") or bool(state and state["sequence"] is not None)
                 return bool(state)
             if role and not state[role]:
-                self.recorder.run_command(
+                result = self.recorder.run_command(
                     "approval", "order", "approve", order["order_id"], *officer, role=role, **fields
                 )
+                order["is_refused"] = order.get("is_refused") or is_refused_row(order, result)
         return False
+
+    def withdraw_order(self, order: Json, bank: int) -> None:
+        self.recorder.retry_command(
+            "order_withdrawal",
+            *("order", "withdraw", order["order_id"], "--reason", "Test"),
+            *self.cluster.select_officer(bank, "checker"),
+            order_id=order["order_id"],
+            bank=bank,
+            final_codes=["ledger_rejected", "conflict"],
+        )
+
+    def propose_order(self, order: Json, bank: int, terms: Json, options: Sequence[object]) -> Any:
+        """Makes one attempt. The command takes a period only in whole days, so a statement uses the API."""
+        maker, case_number = self.cluster.select_officer(bank, "maker"), terms["case_number"]
+        fields: Json = {"bank": bank, "kind": order["kind"]}
+        if "period" in order:
+            request = terms | {
+                "kind": order["kind"],
+                "document_name": f"{case_number}.txt",
+                "document": base64.b64encode(case_number.encode()).decode(),
+                "targets": base64.b64encode("\n".join(order["targets"]).encode()).decode(),
+                "period": order["period"],
+                "recipient_banks": order["recipients"],
+            }
+            return self.recorder.post_to_console("proposal", maker[1], "orders", request, **fields)
+        document = self.cluster.work_directory / f"{case_number}.txt"
+        document.write_text(case_number)
+        words = ["order", "propose", order["kind"], *order["targets"], *options, "--document", document, *maker]
+        for name, value in terms.items():
+            text = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(value // 1000)) if name.endswith("_ms") else value
+            words += ["--" + name.removesuffix("_ms").replace("_", "-"), text]
+        words += ["--recipients", ",".join(map(str, order["recipients"]))] * bool(order["recipients"])
+        result = self.recorder.run_command("proposal", *words, **fields)
+        return result.get("order", result)
 
     def run_order(
         self,
@@ -158,35 +202,15 @@ class Officers:
         approval_count: int = 5,
         is_withdrawn: bool = False,
         banks: Sequence[int] = BANKS,
+        options: Sequence[object] = (),
         **fields: Any,
     ) -> Json:
         """Returns the order. With is_withdrawn, its proposer withdraws it concurrently with the fifth approval."""
         banks, case_number = random.sample(banks, len(banks)), self.clients.create_memo()
-        recipients = sorted(random.sample(banks, 3)) if kind in ("reveal", "identify") else []
-        document = self.cluster.work_directory / f"{case_number}.txt"
-        document.write_text(case_number)
-        times = [time.strftime("%Y-%m-%dT%H:%MZ", time.gmtime(time.time() + offset_s)) for offset_s in (86400, -3600)]
-        words = [
-            "order",
-            "propose",
-            kind,
-            *targets,
-            "--court",
-            "Sample Court",
-            "--case-number",
-            case_number,
-            "--legal-basis",
-            "Section 1",
-            "--deadline",
-            times[0],
-            "--served",
-            times[1],
-            "--document",
-            document,
-            *self.cluster.select_officer(banks[0], "maker"),
-        ]
-        words += ["--recipients", ",".join(map(str, recipients))] * bool(recipients)
-        order: Json = {"kind": kind, "targets": targets, "recipients": recipients, **fields}
+        recipients, start = sorted(random.sample(banks, 3)) if kind in KINDS_WITH_RESULT else [], time.time()
+        terms: Json = {"court": "Sample Court", "case_number": case_number, "legal_basis": "Section 1"}
+        terms |= {"deadline_ms": int(start + 86_400) * 1000, "served_ms": int(start - 3_600) * 1000}
+        order: Json = {"kind": kind, "targets": targets, "recipients": recipients, "start": start, **fields}
         deadline = time.time() + RETRY_TIMEOUT_S
 
         def wait_for_retry() -> None:
@@ -196,10 +220,14 @@ class Officers:
 
         # A restore loses a draft, so the maker enters the order again.
         while True:
-            order["order_id"] = self.recorder.retry_command("proposal", *words, bank=banks[0])["order"]["order_id"]
-            self.recorder.write_event("order", **order)
-            if self.approve_at_bank(order, banks[0]):
-                break
+            proposal = self.propose_order(order, banks[0], terms, options)
+            if is_refused_row(order, proposal):
+                return order
+            if not get_error_code(proposal):
+                order["order_id"] = proposal["order_id"]
+                self.recorder.write_event("order", **order)
+                if self.approve_at_bank(order, banks[0]) or order.get("is_refused"):
+                    break
             wait_for_retry()
         self.orders.append(order)
         for index, bank in enumerate(banks[1:approval_count], 2):
@@ -208,28 +236,20 @@ class Officers:
                 if is_withdrawn:
                     thread = self.recorder.start_task(self.approve_at_bank, order, bank)
                     time.sleep(random.uniform(0, 0.15))
-                    self.recorder.retry_command(
-                        "order_withdrawal",
-                        "order",
-                        "withdraw",
-                        order["order_id"],
-                        "--reason",
-                        "Test",
-                        *self.cluster.select_officer(banks[0], "checker"),
-                        order_id=order["order_id"],
-                        bank=banks[0],
-                        final_codes=["ledger_rejected", "conflict"],
-                    )
+                    self.withdraw_order(order, banks[0])
                     thread.join()
                     return order
-            while not self.approve_at_bank(order, bank):
+            while not order.get("is_refused") and not self.approve_at_bank(order, bank):
                 wait_for_retry()
                 # After a new approval key, the checker approves again. A successor may have to enter the order again.
                 if not self.approve_at_bank(order, banks[0]) and banks[0] in self.cluster.replaced_banks:
-                    return self.run_order(kind, targets, approval_count, is_withdrawn, banks, **fields)
+                    return self.run_order(kind, targets, approval_count, is_withdrawn, banks, options, **fields)
         # A new approval key voids its bank's approval, so the other two banks approve too after a delay.
         approval_time = time.time()
         while approval_count >= 5 and not order.get("is_committed"):
+            if order.get("is_refused"):
+                self.withdraw_order(order, banks[0])
+                return order
             wait_for_retry()
             self.approve_at_bank(order, random.choice(banks if time.time() > approval_time + 45 else banks[:5]))
         self.recorder.write_event("order_wait", start=approval_time, order_id=order["order_id"])
@@ -238,9 +258,8 @@ class Officers:
     def freeze_repeatedly(self, has_held_payment: bool) -> None:
         """Freezes and unfreezes paying wallets. A held payment is proved before the freeze and submitted around it."""
         while self.clients.sleep_while_running(random.uniform(0.3, 1.7) * self.arguments.freeze_interval_s):
-            names = [random.choice([wallet.name for wallet in self.clients.payers[:3]] + ["shop"])] + [
-                "held"
-            ] * has_held_payment
+            candidates = [*self.clients.payers[:3], *self.clients.debtors[:1], self.clients.wallets["shop"]]
+            names = [random.choice(candidates).name] + ["held"] * has_held_payment
             intent = None
             if has_held_payment:
                 self.clients.wallets["held"].sync_wallet("--full")

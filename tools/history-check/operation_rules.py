@@ -11,11 +11,15 @@ from recorder import get_error_code, reports_freeze
 
 WALLET_COMMANDS = ["init", "register", "sync", "history", "balance", "request", "pay", "receive", "restore"]
 EXPECTED_WALLET_CODES = {None, "killed", "pending", "unavailable", "account_frozen", "partly_paid", "wallet_exists"}
+# hold_rules.py checks each of these.
+EXPECTED_WALLET_CODES |= {"insufficient_funds"}
 EXPECTED_CONSOLE_CODES: dict[str, set[str]] = {
     "deposit": {"conflict"},
     "payout": {"already_paid_out", "conflict", "checker_approval_required", "not_found"},
     "approval": {"conflict", "not_found", "maker_review_required"},
     "proposal": set(),
+    "holds": set(),
+    "outcomes": {"not_found"},
     "order_state": {"not_found"},
     "order_result": {"conflict", "forbidden", "not_found"},
     "order_withdrawal": {"conflict", "ledger_rejected", "not_found"},
@@ -50,6 +54,11 @@ def check_availability(history: History) -> None:
         history.require(event.get("behavior"), "ignored_sigterm", event["name"], event)
     for event in history.events["readiness"]:
         history.require(not event["causes"], "not_ready", event["causes"], event)
+    for event in history.events["shard_completion"]:
+        history.require(event["is_complete"], "incomplete_shards", f"bank {event['bank']}: {event['report']}", event)
+        if event["is_final"] and event["report"]:
+            # Otherwise the run has not tested this bank's shard machines.
+            history.require(event["report"]["sharded_key_count"], "unused_shards", f"bank {event['bank']}", event)
     for event in history.events["probe"]:
         message = f"banks {event['banks']}, order {event['order_id']}, {event['end'] - event['start']:.0f} s"
         history.require(
@@ -89,6 +98,8 @@ def check_command_errors(history: History) -> None:
             is_expected = code in {None, "unavailable", *codes} or (
                 code == "unauthenticated" and history.has_ended_token(event)
             )
+            kind = event.get("kind") or history.orders.get(event.get("order_id", ""), {}).get("kind")
+            is_expected |= code == "invalid_targets" and kind in ("hold", "lift_hold", "seize")
             if code == "unavailable" and "bank" in event and name != "order_result":
                 has_own_fault = any(
                     event["bank"] in fault["banks"] for fault in history.list_faults(event["start"] - 20, event["end"])

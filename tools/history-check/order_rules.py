@@ -13,9 +13,8 @@ ORDER_TIMEOUT_S = 40
 
 
 def check_orders(history: History) -> None:
-    orders = {order["order_id"]: order for order in history.events["order"]}
+    orders, cutoffs = history.orders, history.cutoffs
     intents = {sequence: history.intents[memo] for memo, sequence in history.commits.items()}
-    cutoffs: dict[str, int] = {}
     approval_times: defaultdict[str, dict[int, float]] = defaultdict(dict)
     for event in history.events["approval"]:
         if event["role"] == "checker":
@@ -43,6 +42,7 @@ def check_orders(history: History) -> None:
         if (audited := event["result"].get("orders")) is not None:
             for order in audited:
                 check_commit(order["order_id"], order["sequence"], event)
+                history.commit_times_ms[order["sequence"]] = order["time_ms"]
                 history.require(
                     set(order["approving_banks"]) <= set(approval_times[order["order_id"]]),
                     "forged_approval",
@@ -67,9 +67,11 @@ def check_orders(history: History) -> None:
                     event,
                 )
     for event in history.list_successes("order_result"):
-        order, rows = orders[event["order_id"]], event["result"]["items"]
+        order, rows = orders[event["order_id"]], event["result"].get("items")
         check_commit(event["order_id"], None, event)
         history.require(event["bank"] in order["recipients"], "result_at_other_bank", event["order_id"], event)
+        if order["kind"] == "statement":
+            continue
         actual: list[tuple[str | int | None, ...]]
         expected: list[tuple[str | int | None, ...]]
         if order["kind"] == "identify":
@@ -173,10 +175,7 @@ def check_freezes(history: History, orders: dict[str, Json], cutoffs: dict[str, 
             history.require(not paid, "paid_reported_as_not_started", f"{event['wallet']} {paid}", event)
         if reports_freeze(event["result"]):
             # A wallet accepts a checkpoint that is up to 30 s old.
-            first, last = (
-                max(counts.get_value(time) for counts in history.served_entry_counts.values())
-                for time in (event["start"] - 30, event["end"] + 2)
-            )
+            first, last = history.get_entry_counts(event["start"] - 30, event["end"] + 2)
             is_frozen = any(
                 event["wallet"] in names and cutoff <= last and first <= lift for names, cutoff, lift in freezes
             )

@@ -47,8 +47,12 @@ def check_payments(history: History) -> None:
             "real_time_order",
             f"{memo} at sequence {sequence}",
         )
-    for memo in start_times:
-        history.require(memo in history.commits, "incomplete_payment", history.intents[memo])
+    # hold_rules.py checks that these refusals are right.
+    last_codes = {memo: get_error_code(event["result"]) for event in history.events["pay"] for memo in event["memos"]}
+    for memo, code in last_codes.items():
+        history.require(
+            memo in history.commits or code == "insufficient_funds", "incomplete_payment", history.intents[memo]
+        )
     new_counts: Counter[str] = Counter()
     for event in history.events["deposit"]:
         if not get_error_code(event["result"]):
@@ -63,7 +67,7 @@ def check_payments(history: History) -> None:
 
 
 def check_histories(history: History) -> None:
-    histories, final_balances = history.list_successes("history"), {}
+    histories = history.list_successes("history")
     deposits = {
         (intent["payee"], intent["amount"]): memo
         for memo, intent in history.intents.items()
@@ -73,6 +77,8 @@ def check_histories(history: History) -> None:
     for event in histories:
         for row in event["result"]:
             history.commit_times_ms.setdefault(sequence := parse_sequence(row["reference"]), parse_time_ms(row["time"]))
+            if history.is_seizure_row(event["wallet"], row):
+                continue
             if row["memo"] in history.intents:
                 history.record_commit(row["memo"], row["reference"], event)
             elif sequence not in known_sequences and (
@@ -98,7 +104,7 @@ def check_histories(history: History) -> None:
         rows = Counter(
             (parse_sequence(row["reference"]), amount)
             for row in event["result"]
-            if (amount := parse_amount(row["amount"]))
+            if (amount := parse_amount(row["amount"])) and not history.is_seizure_row(name, row)
         )
         extra = rows - Counter(list(expected_rows[name]))
         history.require(not extra, "unknown_history_row", f"{name} has {list(extra)}", event)
@@ -108,7 +114,7 @@ def check_histories(history: History) -> None:
             for key, intent in expected_rows[name].items()
             if key not in rows
             and (
-                event["is_final"]
+                (event["is_final"] and intent.get("end", 0) < event["end"])
                 or (
                     history.commit_times_ms.get(key[0], synced_time_ms) < synced_time_ms
                     # delivery_rules.py has the deadline of a received payment.
@@ -117,10 +123,11 @@ def check_histories(history: History) -> None:
             )
         ]
         history.require(not missing, "missing_history_row", f"{name} lacks {missing}", event)
-        actual, expected = (
-            parse_amount(balance["available"]) + parse_amount(balance["pending"]),
-            sum(amount for _, amount in rows.elements()),
-        )
+        pending, held, seized = (parse_amount(balance[key] or "0") for key in ("pending", "held", "seized"))
+        actual = parse_amount(balance["available"]) + pending
+        expected = sum(parse_amount(row["amount"]) for row in event["result"])
+        if held or seized:
+            expected = max(pending, expected - held - seized)
         history.require(
             actual == expected,
             "wrong_balance",
@@ -134,18 +141,11 @@ def check_histories(history: History) -> None:
             event,
         )
         if event["is_final"]:
-            final_balances[name] = actual
             history.require(
-                not (balance["pending_count"] or balance["is_frozen"] or balance["unscanned_count"]),
+                not (balance["pending_count"] or balance["is_frozen"] or held or seized or balance["unscanned_count"]),
                 "unsettled_wallet",
                 f"{name}: {balance}",
             )
-    supply = sum(intent["amount"] * (1 if intent["payee"] else -1) for intent in expected_rows[None].values())
-    history.require(
-        sum(final_balances.values()) == supply,
-        "supply_changed",
-        f"balances total {sum(final_balances.values())}, expected {supply}",
-    )
     tags: dict[str, str] = {}
     for event in history.list_successes("request"):
         # The first 12 bytes are the secret. The remainder is a random nonce.

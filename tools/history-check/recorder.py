@@ -108,6 +108,17 @@ class Recorder:
         )
         return result
 
+    def post_to_console(self, event_type: str, credentials_path: Path, path: str, body: Any, **fields: Any) -> Any:
+        """Calls the operator API, and returns its result or {"error": ...} as a command does."""
+        credentials, start = json.loads(credentials_path.read_text()), time.time()
+        headers = {"Authorization": f"Bearer {credentials['api_token']}", "Content-Type": "application/json"}
+        connection = Connection(credentials["console_url"], 60, headers)
+        status, data = connection.send_request(f"/api/v1/{path}", json.dumps(body))
+        result = json.loads(data) if isinstance(status, int) else {"code": "unavailable", "message": status}
+        result = result if status in (200, 201) else {"error": result}
+        self.write_event(event_type, start=start, words=[path], result=result, **fields)
+        return result
+
     def retry_command(self, event_type: str, *words: object, final_codes: Iterable[str] = (), **fields: Any) -> Any:
         """Repeats a command until it succeeds or fails with one of final_codes."""
         deadline = time.time() + RETRY_TIMEOUT_S

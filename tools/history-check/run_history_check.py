@@ -34,7 +34,11 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--base-wallet-count", type=int, default=60_000, help="notes in the base state")
     parser.add_argument("--two-worker-bank-count", type=int, default=2, help="banks that have a second worker")
     parser.add_argument(
-        "--shard-machine-count", type=int, default=0, help=f"of each bank, 0 or at least 2; adds {SHARD_EPISODE}"
+        "--shard-machine-counts",
+        type=int,
+        nargs="+",
+        default=[0],
+        help=f"of the banks in turn, each 0 or at least 2; adds {SHARD_EPISODE}",
     )
     parser.add_argument(
         "--preloaded-payment-count",
@@ -47,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
         "--shop-copy-probability", type=float, default=0.4, help="that a restart saves or restores a copy of the shop"
     )
     parser.add_argument("--payer-count", type=int, default=6, help="wallets that run random commands")
+    parser.add_argument("--debtor-count", type=int, default=3, help="wallets that get holds and seizures, at least 1")
     parser.add_argument("--think-time-s", type=float, default=1.5, help="longest delay between a wallet's commands")
     parser.add_argument("--kill-probability", type=float, default=0.3, help="of SIGKILL for a wallet command")
     parser.add_argument(
@@ -81,7 +86,7 @@ def parse_arguments() -> argparse.Namespace:
         "--hold-s", type=int, default=0, help="after a violation, keep the banks running while the file `hold` exists"
     )
     arguments = parser.parse_args()
-    if arguments.shard_machine_count:
+    if any(arguments.shard_machine_counts):
         arguments.episodes = arguments.episodes + [SHARD_EPISODE] * max(1, len(arguments.episodes) // 3)
     return arguments
 

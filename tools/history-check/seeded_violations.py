@@ -7,6 +7,7 @@ from __future__ import annotations
 
 from collections.abc import Callable
 
+import delivery_rules
 from history import History
 from ledger_format import Json
 from recorder import get_error_code
@@ -104,12 +105,12 @@ def pay_out_twice(events: list[Json], _: History) -> None:
 
 @register_violation("supply_changed", "history")
 def add_one_cent(events: list[Json], _: History) -> None:
-    find_success(events, lambda event: event["is_final"])["balance"]["pending"] = "0.01"
+    find_success(events, lambda event: event["stage"] == "emptied")["balance"]["pending"] = "0.01"
 
 
 @register_violation("missing_history_row", "history")
 def drop_history_row(events: list[Json], _: History) -> None:
-    event = find_success(events, lambda event: not event["is_final"])
+    event = find_success(events, lambda event: not event["stage"])
     event["result"] = [row for row in event["result"] if row["kind"] != "deposit"]
 
 
@@ -155,7 +156,9 @@ def omit_approvals(events: list[Json], _: History) -> None:
 
 @register_violation("wrong_order_result", "order_result")
 def alter_revealed_amount(events: list[Json], _: History) -> None:
-    find_success(events, lambda event: "amount" in event["result"]["items"][0])["result"]["items"][0]["amount"] += 1
+    find_success(events, lambda event: "amount" in event["result"].get("items", [{}])[0])["result"]["items"][0][
+        "amount"
+    ] += 1
 
 
 @register_violation("result_at_other_bank", "order_result")
@@ -203,3 +206,35 @@ def refuse_paid_payment(events: list[Json], history: History) -> None:
 @register_violation("generator_violation", "generator")
 def report_generator_violation(events: list[Json], _: History) -> None:
     events[0]["log"] += "VIOLATION  P2 DoubleSpend"
+
+
+@register_violation("incomplete_shards", "shard_completion")
+def leave_shard_incomplete(events: list[Json], _: History) -> None:
+    next(event for event in events if event["is_complete"])["is_complete"] = False
+
+
+@register_violation("unused_shards", "shard_completion")
+def keep_all_keys_local(events: list[Json], _: History) -> None:
+    next(event for event in events if event["is_final"] and event["report"])["report"]["sharded_key_count"] = 0
+
+
+def remove_received_payments(events: list[Json], stage: str) -> None:
+    for event in events:
+        if event["stage"] == stage and not get_error_code(event["result"]):
+            event["result"] = [row for row in event["result"] if row["kind"] != "received"]
+
+
+@register_violation("requested_payment_not_found", "history")
+def miss_requested_payments(events: list[Json], _: History) -> None:
+    remove_received_payments(events, "full")
+
+
+@register_violation("imported_payment_not_found", "history")
+def miss_imported_payments(events: list[Json], history: History) -> None:
+    next(iter(delivery_rules.list_retained_events(history, "receive")))
+    remove_received_payments(events, "full")
+
+
+@register_violation("payment_lost_by_restore", "history")
+def restore_without_payments(events: list[Json], _: History) -> None:
+    remove_received_payments(events, "restored")

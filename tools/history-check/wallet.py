@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from disk import Disk
+from history import format_amount
 from ledger_format import BANKS, Json
 from recorder import ENVIRONMENT, get_error_code
 from recording_proxy import Exchange, start_socks_proxy
@@ -26,10 +27,6 @@ MAX_NOTICE_WRITE_SIZE = 1_024
 PaymentCommand = tuple[Sequence[object], list[Json], bool, Path | None]
 
 
-def format_amount(minor_units: int) -> str:
-    return f"{minor_units // 100}.{minor_units % 100:02}"
-
-
 class Wallet:
     """One customer. Only its own thread uses its directory."""
 
@@ -39,6 +36,7 @@ class Wallet:
         self.directory = self.disk.mount_point / name
         self.home_bank, self.imported_count = random.choice(BANKS), 0
         self.account: Json = {}
+        self.balance: Json = {}
         self.receipts: list[Path] = []
         self.paid_commands: list[PaymentCommand] = []
         self.deferred_commands: list[PaymentCommand] = []
@@ -98,10 +96,13 @@ class Wallet:
         time.sleep(1.5)
         self.sync_wallet()
 
-    def sync_wallet(self, *options: object, is_final: bool = False) -> None:
+    def sync_wallet(self, *options: object, stage: str | None = None) -> None:
+        """`stage` names one of the reads after the load: `ordinary`, `full`, `restored`, `scanned` or `emptied`."""
         start, result = time.time(), self.retry_command("sync", "sync", *options, final_codes=["account_frozen"])
         if not get_error_code(result):
-            self.run_command("history", "history", balance=result["balance"], sync_start=start, is_final=is_final)
+            self.balance = result["balance"]
+            fields: Json = {"sync_start": start, "stage": stage, "is_final": stage == "scanned"}
+            self.run_command("history", "history", balance=self.balance, **fields)
 
     def create_request(self, amount: int | None = None, memo: str | None = None) -> Json | None:
         amount, memo = amount or random.randint(1, 999), memo or self.clients.create_memo()
@@ -132,14 +133,17 @@ class Wallet:
         memos = [intent["memo"] for intent in intents]
         if (
             is_repeatable
-            and self in self.clients.payers
+            and self in [*self.clients.payers, *self.clients.debtors]
             and self.clients.is_running()
             and random.random() < 0.04 * len(intents)
         ):
             self.run_command("pay", *words, kill_after_s=random.uniform(0.2, 0.6 + 0.4 * len(intents)), memos=memos)
             self.restore_from_seed()
         result = self.retry_command(
-            "pay", *words, final_codes=["account_frozen", "partly_paid", "id_conflict"], memos=memos
+            "pay",
+            *words,
+            final_codes=["account_frozen", "partly_paid", "id_conflict", "insufficient_funds"],
+            memos=memos,
         )
         command = words, intents, is_repeatable, receipt_directory
         if get_error_code(result) in ("account_frozen", "partly_paid"):
@@ -167,9 +171,9 @@ class Wallet:
         if pair := self.take_request():
             self.execute_payment(["pay", pair[0]["uri"], *random.choice([(), ("--id", pair[0]["memo"])])], [pair[1]])
 
-    def pay_address(self) -> None:
-        payee = random.choice([wallet for wallet in self.clients.payers if wallet is not self])
-        intent = self.clients.create_intent("address", self.name, payee.name, random.randint(1, 999))
+    def pay_address(self, amount: int | None = None) -> None:
+        payee = random.choice([item for item in [*self.clients.payers, *self.clients.debtors] if item is not self])
+        intent = self.clients.create_intent("address", self.name, payee.name, amount or random.randint(1, 999))
         has_id = random.random() < 0.5
         directory = random.choice([None, self.cluster.work_directory / "receipts" / intent["memo"]])
         words = ["pay", payee.account["address"], "--amount", format_amount(intent["amount"]), "--memo", intent["memo"]]
@@ -184,10 +188,10 @@ class Wallet:
             )
             self.execute_payment(["pay", "--batch", path, "--id", path.stem], [intent for _, intent in pairs])
 
-    def withdraw_amount(self) -> None:
+    def withdraw_amount(self, amount: int | None = None) -> None:
         beneficiary = f"TESTUS33/{self.clients.create_memo()}"
         intent, has_id = (
-            self.clients.create_intent("withdrawal", self.name, None, random.randint(1, 999), beneficiary),
+            self.clients.create_intent("withdrawal", self.name, None, amount or random.randint(1, 999), beneficiary),
             random.random() < 0.5,
         )
         words = ["withdraw", "--amount", format_amount(intent["amount"]), "--beneficiary", intent["memo"]]
@@ -206,10 +210,10 @@ class Wallet:
 
     def import_receipts(self) -> None:
         for path in self.receipts[self.imported_count :]:
-            self.retry_command("receive", "receive", path, final_codes=["account_frozen"])
+            self.retry_command("receive", "receive", path, final_codes=["account_frozen"], memo=path.parent.name)
             self.imported_count += 1
 
-    def restore_from_seed(self) -> None:
+    def restore_from_seed(self, stage: str | None = None) -> None:
         shutil.rmtree(self.directory)
         seed_path = self.directory.with_suffix(".seed")
         seed_path.touch(0o600)
@@ -226,7 +230,7 @@ class Wallet:
             final_codes=["wallet_exists"],
         )
         self.repeat_payment()
-        self.sync_wallet()
+        self.sync_wallet(stage=stage)
 
     def restore_old_copy(self) -> None:
         copy_path = self.directory.with_suffix(".copy")
@@ -264,12 +268,12 @@ class Wallet:
                 random.choices(list(weights), list(weights.values()))[0]()
             time.sleep(random.uniform(0, self.clients.arguments.think_time_s))
 
-    def capture_payment(self) -> Json | None:
+    def capture_payment(self, request: Json | None = None) -> Json | None:
         """Returns a payment with a real proof that no bank has received, from a temporary copy of this wallet.
 
         Its payee has the notice, and never gets a receipt.
         """
-        if not (request := self.clients.take_request(self.name)):
+        if not (request := request or self.clients.take_request(self.name)):
             return None
         directory = self.cluster.work_directory / f"capture-{request['memo']}"
         shutil.copytree(self.directory, directory)
@@ -290,6 +294,8 @@ class Wallet:
                 json.dumps(json.loads(path.read_text()) | {"proxy_address": f"127.0.0.1:{proxy.server_address[1]}"})
             )
             command = ["septet", "wallet", "pay", request["uri"], "--wallet", directory]
+            if not request["uri"].startswith("septet:"):
+                command += ["--amount", format_amount(request["amount"]), "--memo", request["memo"]]
             with subprocess.Popen(
                 command, env=ENVIRONMENT, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL
             ) as process:
