@@ -20,7 +20,7 @@ from standardwebhooks import Webhook
 from network import Network
 from pages import TIMEOUT_MS, Consoles, check_page
 
-MERCHANT, CUSTOMER = 21, 22
+MERCHANT, CUSTOMER = 901, 902
 MARKUP_MEMO = '<img src=x onerror="alert(1)"> & <b>2 coffees</b>'
 
 
