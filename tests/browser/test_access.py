@@ -29,6 +29,8 @@ PERMITTED_REQUESTS = {
         *(f"GET {path}" for path in ["/customers", f"/customers/{UNKNOWN_ID}", "/payouts", "/transfer-requests"]),
         *(f"GET {path}" for path in ["/customers/unidentified", "/payouts/open", "/transfer-requests/1/reject"]),
         f"GET {ORDER}/statement",
+        f"GET {ORDER}/accounts",
+        f"POST {ORDER}/ask-again",
         *(f"GET {path}" for path in ["/books/statements/2020-01-01/csv", "/payouts/unpaid"]),
         "GET /transfer-requests/1/deposits",
         "POST /payouts/open/P1-00000000",

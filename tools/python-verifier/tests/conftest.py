@@ -174,6 +174,7 @@ def produce_outputs(network: Network) -> Outputs:
     replacement = replace_member(network)
     references = [references[0], replacement.payment["reference"]]
     order_ids["replaced"] = execute_order(network, "replaced", "reveal", references)
+    execute_order(network, "person", "find_person", [], "--identity-number=id 9")
     for reference in references:
         network.run_wallet_command(1, "receipt", reference, "--output", network.directory / f"{reference}.receipt")
     return Outputs(

@@ -8,9 +8,11 @@ use std::{io, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{BankId, Digest, LedgerId, OrderId, PublicKey, Signature, SigningKey, hash_value};
-use septet_ledger::{Order, TargetLabel};
-
+use septet_escrow::SealedRecord;
+use septet_ledger::{Order, OrderKind, SaltedPerson, TargetLabel};
 use septet_link::{Priority, Protocol};
+
+use crate::person::SignedAnswer;
 
 /// A console answers [`ConsoleRequest::ReadFeed`] within this time even if it has no new statement.
 pub const FEED_POLL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -32,7 +34,10 @@ impl Protocol for ConsoleProtocol {
     /// A large document must not delay the approvals of other orders.
     fn get_priority(request: &ConsoleRequest) -> Priority {
         match request {
-            ConsoleRequest::GetProposal(_) | ConsoleRequest::GetDocument(_) => Priority::Normal,
+            ConsoleRequest::GetProposal(_)
+            | ConsoleRequest::GetDocument(_)
+            | ConsoleRequest::FindPerson(_)
+            | ConsoleRequest::FindPersonForCourt(_) => Priority::Normal,
             _ => Priority::Urgent,
         }
     }
@@ -58,6 +63,10 @@ pub enum ConsoleRequest {
     GetFeedEnd,
     /// Asks for the cursor of the newest statement that the called bank has received of this other bank.
     GetRelayedFeedEnd(BankId),
+    /// Asks for the accounts of the person of a committed order. Only its recipient banks may.
+    FindPerson(OrderId),
+    /// Asks for the same answer, encrypted to the order's court key. Any bank may.
+    FindPersonForCourt(OrderId),
 }
 
 /// A console's response.
@@ -69,7 +78,8 @@ pub enum ConsoleResponse {
     Proposal(Box<SignedProposal>, Vec<TargetLabel>),
     /// Answers [`ConsoleRequest::GetDocument`].
     Document(Vec<u8>),
-    /// The bank has no verified copy of the order, or has not published its draft.
+    /// The bank has no verified copy of the order, or has not published its draft. A search for a person also gets
+    /// this response if the order is not committed, or if the caller is not entitled to the answer.
     NotFound,
     /// The console cannot read its storage.
     Unavailable,
@@ -82,6 +92,10 @@ pub enum ConsoleResponse {
     },
     /// Answers [`ConsoleRequest::GetFeedEnd`] and [`ConsoleRequest::GetRelayedFeedEnd`]; `None` if the feed is empty.
     FeedEnd(Option<FeedCursor>),
+    /// Answers [`ConsoleRequest::FindPerson`].
+    Person(Box<SignedAnswer>),
+    /// Answers [`ConsoleRequest::FindPersonForCourt`].
+    SealedPerson(SealedRecord),
 }
 
 /// The random identifier of a feed entry. A counter would be reused after a console is restored from a backup.
@@ -208,12 +222,30 @@ impl IntakeDetails {
 }
 
 /// An order with its details.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct Proposal {
     /// What the banks approve.
     pub order: Order,
     /// The preimage of the order's `details_hash`.
     pub details: IntakeDetails,
+    /// The opening of the order's commitment, exactly if its kind is [`OrderKind::FindPerson`].
+    pub person: Option<SaltedPerson>,
+}
+
+// The order's kind implies whether `person` follows, so the signatures of stored proposals remain valid.
+impl BorshSerialize for Proposal {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (&self.order, &self.details).serialize(writer)?;
+        self.person.iter().try_for_each(|person| person.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Proposal {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (order, details): (Order, _) = BorshDeserialize::deserialize_reader(reader)?;
+        let person = (order.get_kind() == OrderKind::FindPerson).then(|| SaltedPerson::deserialize_reader(reader));
+        Ok(Self { order, details, person: person.transpose()? })
+    }
 }
 
 impl Proposal {

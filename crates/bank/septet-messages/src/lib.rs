@@ -6,6 +6,7 @@ mod consensus;
 pub mod console;
 pub mod custodian;
 mod packed_batch;
+pub mod person;
 pub mod proving_key;
 pub mod validator;
 pub mod worker;

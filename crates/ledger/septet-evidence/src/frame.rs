@@ -1,6 +1,8 @@
 //! The container of both bundle files: a signature line, then frames of a 32-bit length and a payload.
 
 use anyhow::{Context, Result, bail, ensure};
+use borsh::BorshDeserialize;
+use septet_crypto::decode;
 use std::io::{self, Read};
 use std::{fs::File, path::Path};
 
@@ -47,6 +49,12 @@ pub(crate) fn encode_frame(payload: &[u8]) -> Result<Vec<u8>> {
     let length = u32::try_from(payload.len()).context("a frame exceeds 4 GiB")?;
     ensure!(length <= MAX_FRAME_SIZE, "a frame has {length} bytes, limit is {MAX_FRAME_SIZE}");
     Ok([&length.to_le_bytes(), payload].concat())
+}
+
+/// Decodes a file that has no frames: `signature`, then one value.
+pub(crate) fn decode_file<T: BorshDeserialize>(bytes: &[u8], signature: &[u8]) -> Result<T> {
+    let content = bytes.strip_prefix(signature).context("the file has another format")?;
+    decode(content).context("the file is truncated or damaged")
 }
 
 /// Returns whether the file at `path` starts with any of `signatures`.

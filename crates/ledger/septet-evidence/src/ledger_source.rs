@@ -96,7 +96,8 @@ pub(crate) async fn fetch_target_entries(ledger: &impl LedgerSource, labels: &[T
     fetch_entries(ledger, sequences).await
 }
 
-async fn fetch_entries(ledger: &impl LedgerSource, sequences: Vec<Sequence>) -> Result<ProvenEntries> {
+/// Fetches the entries `sequences` with their inclusion paths.
+pub async fn fetch_entries(ledger: &impl LedgerSource, sequences: Vec<Sequence>) -> Result<ProvenEntries> {
     let expected = sequences.len();
     let proven = ledger.query(GetEntries { sequences, certified_checkpoint: None }).await?;
     ensure!(

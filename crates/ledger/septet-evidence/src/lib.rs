@@ -15,6 +15,7 @@ mod frame;
 pub mod holds;
 mod ledger_source;
 mod order;
+pub mod person;
 mod row;
 mod sealed_bundle;
 mod summary;
@@ -26,8 +27,8 @@ pub use chunk::is_target_of;
 pub use collector::{Collector, Event, Recipient};
 pub use frame::has_signature;
 pub use ledger_source::{
-    LedgerSource, PrivateLedger, TargetError, fetch_key_state, fetch_month_keys, fetch_order_proof, fetch_resolutions,
-    resolve_targets, update_committees,
+    LedgerSource, PrivateLedger, TargetError, fetch_entries, fetch_key_state, fetch_month_keys, fetch_order_proof,
+    fetch_resolutions, resolve_targets, update_committees,
 };
 pub use order::{ApprovedKeys, VerifiedOrder, has_successor_since};
 pub use row::{Row, format_time, is_control_character};

@@ -109,6 +109,17 @@ impl VerifiedOrder {
 
     /// Like [`Self::verify`], and also admits the orders that trace accounts.
     pub fn verify_any_kind(committees: &CommitteeChain, proof: &ProvenEntries) -> Result<Self> {
+        let verified = Self::verify_commit(committees, proof)?;
+        let (content, kind) = (&verified.order.content, verified.order.content.get_kind());
+        ensure!(
+            content.get_disclosure().is_some() || !verified.traced_accounts.is_empty(),
+            "an order of kind {kind} discloses nothing"
+        );
+        Ok(verified)
+    }
+
+    /// Verifies the commit and the approvals of an order, whatever it does.
+    pub(crate) fn verify_commit(committees: &CommitteeChain, proof: &ProvenEntries) -> Result<Self> {
         let genesis = committees.get_genesis();
         verify_entries(committees, proof).context("the order is not committed")?;
         let is_ascending = proof.entries.is_sorted_by(|left, right| left.entry.sequence < right.entry.sequence);
@@ -122,13 +133,8 @@ impl VerifiedOrder {
         order.verify_approvals(keys.get_approval_keys(entry)).context("the order is not approved")?;
         ensure!(order.content.ledger_id == genesis.get_ledger_id(), "the order is of another ledger");
         order.content.validate()?;
-        let (kind, traced_accounts) = (order.content.get_kind(), order.content.list_traced_accounts());
-        ensure!(
-            order.content.get_disclosure().is_some() || traced_accounts.is_some(),
-            "an order of kind {kind} discloses nothing"
-        );
         Ok(Self {
-            traced_accounts: traced_accounts.into_iter().flatten().collect(),
+            traced_accounts: order.content.list_traced_accounts().into_iter().flatten().collect(),
             committees: committees.clone(),
             order_id: order.content.compute_id(),
             order: order.clone(),

@@ -23,6 +23,7 @@ mod network;
 mod operation;
 mod order;
 mod payment;
+mod person;
 mod proven_operation;
 mod quorum;
 mod reference;
@@ -65,6 +66,7 @@ pub use order::{
     Order, OrderAction, OrderError, OrderKind, Recipients,
 };
 pub use payment::{NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, OutputNote, Payment, PaymentBody, Withdrawal};
+pub use person::{Person, SaltedPerson};
 pub use proven_operation::{CircuitKind, ProofContext, ProvenBody, ProvenOperation};
 pub use quorum::{Approvable, Approved, BankSignatures, QuorumError};
 pub use reference::PaymentReference;

@@ -28,7 +28,7 @@ pub struct CaseReference {
     pub case_number: String,
 }
 
-/// Who may read the result of a reveal, identify or statement order.
+/// Who may read the result of an order.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Recipients {
     /// Banks that receive shares under their result keys.
@@ -71,6 +71,8 @@ pub enum OrderAction {
     /// Moves money that holds have caught to the account `recipient`. Approvers check `rows` against the balances of
     /// `inquiry` and of earlier inquiries, so the order is valid only on a ledger that has `inquiry`.
     Seize { recipient: AccountId, inquiry: InquiryId, rows: Vec<SeizureRow> },
+    /// Asks each bank for the accounts of the person that a [`SaltedPerson`](crate::SaltedPerson) commits to.
+    FindPerson { commitment: Digest, recipients: Recipients },
 }
 
 /// The kind of an [`OrderAction`].
@@ -87,6 +89,7 @@ pub enum OrderKind {
     Hold,
     LiftHold,
     Seize,
+    FindPerson,
 }
 
 impl fmt::Display for OrderKind {
@@ -166,6 +169,7 @@ impl Order {
             OrderAction::Hold { .. } => OrderKind::Hold,
             OrderAction::LiftHold { .. } => OrderKind::LiftHold,
             OrderAction::Seize { .. } => OrderKind::Seize,
+            OrderAction::FindPerson { .. } => OrderKind::FindPerson,
         }
     }
 
@@ -181,15 +185,16 @@ impl Order {
     pub fn get_recipients(&self) -> Option<&Recipients> {
         match &self.action {
             OrderAction::Statement(scope) => Some(&scope.recipients),
+            OrderAction::FindPerson { recipients, .. } => Some(recipients),
             _ => self.get_disclosure().map(|disclosure| &disclosure.recipients),
         }
     }
 
-    /// Returns the number of accounts, payments, freezes or rows that the order names.
+    /// Returns the number of accounts, payments, freezes, rows or persons that the order names.
     pub fn count_targets(&self) -> usize {
         match &self.action {
             OrderAction::Freeze { accounts } => accounts.len(),
-            OrderAction::Unfreeze { .. } => 1,
+            OrderAction::Unfreeze { .. } | OrderAction::FindPerson { .. } => 1,
             OrderAction::Hold { rows, .. } => rows.len(),
             OrderAction::LiftHold { rows } => rows.len(),
             OrderAction::Seize { rows, .. } => rows.len(),
@@ -210,7 +215,7 @@ impl Order {
         let count = self.count_targets();
         let limit = match self.get_kind() {
             OrderKind::Freeze => MAX_FREEZE_ACCOUNTS,
-            OrderKind::Unfreeze => 1,
+            OrderKind::Unfreeze | OrderKind::FindPerson => 1,
             OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
             OrderKind::Statement => MAX_STATEMENT_ACCOUNTS,
             OrderKind::Balances => MAX_BALANCE_ACCOUNTS,

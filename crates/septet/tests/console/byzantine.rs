@@ -48,7 +48,7 @@ impl MockConsole {
             approval_deadline_ms: get_time_ms() + 3_600_000,
             action: OrderAction::Freeze { accounts: [account_id].into() },
         };
-        let proposal = Proposal { order, details };
+        let proposal = Proposal { order, details, person: None };
         let mut offer = Offer { proposal, targets: vec![TargetLabel::Account(account_id)], document };
         change(&mut offer);
         let order_id = offer.proposal.order.compute_id();
@@ -94,7 +94,7 @@ impl MockConsole {
 
 /// Makes `offer` a hold of 6.00 whose document is a signed batch with a hold of 5.00.
 fn offer_inflated_batch(offer: &mut Offer, genesis: &Genesis) {
-    let (Proposal { order, details }, terms) = (&mut offer.proposal, HoldTerms::Hold { is_urgent: true });
+    let (Proposal { order, details, .. }, terms) = (&mut offer.proposal, HoldTerms::Hold { is_urgent: true });
     let content = BatchContent {
         ledger_id: order.ledger_id,
         case: order.case.clone(),

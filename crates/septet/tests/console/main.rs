@@ -15,6 +15,7 @@ mod order_decisions;
 mod orders;
 mod outages;
 mod payouts;
+mod persons;
 mod receipts;
 mod restore;
 mod returns;

@@ -32,7 +32,7 @@ fn generate_list(rng: &mut ChaCha8Rng) -> Vec<u8> {
     if rng.random() {
         return format!("account,amount,hold\n{account},{amount},{hold_id}\n").into();
     }
-    ListEntry { account: account.to_string(), amount, hold: hold_id.to_string(), ..ListEntry::default() }.to_list()
+    ListEntry { amount, hold: hold_id.to_string(), ..ListEntry::default() }.to_list(&[account.to_string()])
 }
 
 /// A batch has one encoding.

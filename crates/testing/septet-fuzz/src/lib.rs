@@ -11,6 +11,7 @@ mod holds;
 mod ledger;
 mod mailbox;
 mod oblivious;
+mod persons;
 mod store;
 mod text;
 
@@ -40,6 +41,7 @@ pub fn list_decoders() -> Vec<Decoder> {
         holds::DECODERS,
         mailbox::DECODERS,
         oblivious::DECODERS,
+        persons::DECODERS,
         text::DECODERS,
         LEDGER_DECODERS,
     ]

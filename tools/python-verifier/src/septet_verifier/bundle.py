@@ -83,7 +83,8 @@ def read_approved_order(reader: Reader, genesis: Genesis) -> tuple[Entry, Order]
 
 
 def check_chunk_digests(order: Order) -> None:
-    require(order.scope is None, "the order is a statement order, expected reveal or identify")
+    is_disclosure = order.kind in (OrderKind.REVEAL, OrderKind.IDENTIFY)
+    require(is_disclosure, f"the order is a {order.kind.name.lower()} order, expected reveal or identify")
     target_count, digest_count = order.target_count, len(order.chunk_digests)
     require(1 <= target_count <= MAX_TARGET_COUNT, f"target_count is {target_count}, expected 1 to {MAX_TARGET_COUNT}")
     chunk_count = (target_count + CHUNK_SIZE - 1) // CHUNK_SIZE

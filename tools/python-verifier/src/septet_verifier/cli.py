@@ -13,6 +13,7 @@ from .encoding import VerificationError, require
 from .genesis import Genesis, parse_genesis
 from .holds import HOLD_SIGNATURE, verify_hold_bundle
 from .operations import Sweep
+from .person_bundle import PERSON_MAGIC, PersonEvidence, verify_person_bundle
 from .receipts import verify_operation, verify_receipt
 from .statement_bundle import STATEMENT_MAGIC, StatementEvidence, verify_statement_bundle
 
@@ -81,6 +82,10 @@ def build_evidence_report(arguments: argparse.Namespace, genesis: Genesis) -> di
     with arguments.path.open("rb") as file:
         if file.peek(len(HOLD_SIGNATURE)).startswith(HOLD_SIGNATURE):
             return verify_hold_bundle(file.read(), genesis)
+        if file.peek(len(PERSON_MAGIC)).startswith(PERSON_MAGIC):
+            search = verify_person_bundle(file.read(), genesis)
+            answers = {"person": search.person, "answers": search.answers, "silent_banks": search.silent_banks}
+            return describe_order(search, genesis) | answers
         if not file.peek(len(STATEMENT_MAGIC)).startswith(STATEMENT_MAGIC):
             evidence = verify_bundle(file, genesis)
             return describe_order(evidence, genesis) | {"rows": evidence.rows}
@@ -90,7 +95,7 @@ def build_evidence_report(arguments: argparse.Namespace, genesis: Genesis) -> di
     return describe_order(result, genesis) | period | content
 
 
-def describe_order(evidence: Evidence | StatementEvidence, genesis: Genesis) -> dict[str, object]:
+def describe_order(evidence: Evidence | StatementEvidence | PersonEvidence, genesis: Genesis) -> dict[str, object]:
     order = evidence.order
     return {
         "order_id": order.order_id,

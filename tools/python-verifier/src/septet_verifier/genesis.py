@@ -57,6 +57,7 @@ class Genesis:
     is_test_network: bool
     consensus_keys: dict[int, bytes]
     custodian_keys: dict[int, bytes]
+    console_keys: dict[int, bytes]
     approval_keys: dict[int, bytes]
     links: tuple[EpochEnd | Restart, ...] = ()
 
@@ -74,9 +75,15 @@ class Genesis:
         return self.consensus_keys | {end.bank: end.new_keys["consensus_key"] for end in ends}
 
     def list_custodian_keys(self, bank: int, time_ms: int) -> list[bytes]:
-        """Return the keys that `bank` has had from the block at `time_ms` on."""
-        ends = [end for end in self.epoch_ends if end.bank == bank and "custodian_key" in end.new_keys]
-        keys = [self.custodian_keys[bank], *(end.new_keys["custodian_key"] for end in ends)]
+        return self.list_keys("custodian_key", self.custodian_keys[bank], bank, time_ms)
+
+    def list_console_keys(self, bank: int, time_ms: int) -> list[bytes]:
+        return self.list_keys("console_key", self.console_keys[bank], bank, time_ms)
+
+    def list_keys(self, name: str, founding_key: bytes, bank: int, time_ms: int) -> list[bytes]:
+        """Return the keys called `name` that `bank` has had from the block at `time_ms` on."""
+        ends = [end for end in self.epoch_ends if end.bank == bank and name in end.new_keys]
+        keys = [founding_key, *(end.new_keys[name] for end in ends)]
         return keys[sum(end.time_ms < time_ms for end in ends) :]
 
     def read_ledger_id(self, reader: Reader) -> None:
@@ -160,6 +167,7 @@ def parse_genesis(data: bytes) -> Genesis:
             is_test_network=document.get("test_network") is not None,
             consensus_keys=parse_keys(document, "consensus_key"),
             custodian_keys=parse_keys(document, "custodian_key"),
+            console_keys=parse_keys(document, "console_key"),
             approval_keys=parse_keys(document, "approval_key"),
         )
     except KeyError as error:

@@ -16,6 +16,7 @@ class OrderKind(IntEnum):
     REVEAL = 2
     IDENTIFY = 3
     STATEMENT = 4
+    FIND_PERSON = 9
 
 
 @dataclass(frozen=True)
@@ -66,6 +67,7 @@ class Order:
     chunk_digests: list[bytes]
     scope: StatementScope | None
     approvals: dict[int, bytes]
+    person_commitment: bytes | None = None
 
 
 @dataclass(frozen=True)
@@ -147,16 +149,22 @@ def read_order(reader: Reader, genesis: Genesis) -> Order:
     reader.read_array(32)  # details_hash
     reader.read_integer(8)  # deadline_ms
     kind = OrderKind(reader.read_variant("the order's kind", [kind.value for kind in OrderKind]))
+    commitment = reader.read_array(32) if kind == OrderKind.FIND_PERSON else None
+    chunk_digests: list[bytes]
     if kind == OrderKind.STATEMENT:
         scope = StatementScope(reader.read_arrays(32), reader.read_integer(8), reader.read_integer(8))
         target_count, chunk_digests = len(scope.account_ids), []
+    elif kind == OrderKind.FIND_PERSON:
+        scope, target_count, chunk_digests = None, 1, []
     else:
         scope, target_count, chunk_digests = None, reader.read_integer(4), reader.read_arrays(32)
     reader.read_list(Reader.read_bank)  # recipient banks
     reader.read_option(lambda reader: reader.read_array(32))  # court key
     order_id = compute_hash("septet/order/v1", reader.get_bytes_since(start_offset))
     approvals = read_signatures(reader)
-    return Order(order_id, kind, court, case_number, document_hash, target_count, chunk_digests, scope, approvals)
+    return Order(
+        order_id, kind, court, case_number, document_hash, target_count, chunk_digests, scope, approvals, commitment
+    )
 
 
 def skip_endpoints(reader: Reader) -> None:

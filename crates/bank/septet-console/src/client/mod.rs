@@ -310,6 +310,16 @@ impl ConsoleClient {
         self.get_json(&format!("orders/{order_id}/statement"), query).await
     }
 
+    /// Returns the result of a search for a person whose status is [`OrderStatus::Committed`].
+    pub async fn get_person_accounts(&self, order_id: OrderId) -> Result<PersonResult> {
+        fetch_json(self.build_request(Method::GET, &format!("orders/{order_id}/accounts"))).await
+    }
+
+    /// Like [`Self::get_person_accounts`], after asking the banks that have not answered again.
+    pub async fn request_missing_answers(&self, order_id: OrderId) -> Result<PersonResult> {
+        fetch_json(self.build_request(Method::POST, &format!("orders/{order_id}/ask-again"))).await
+    }
+
     /// Returns every row of a result, sorted by target.
     pub async fn get_all_result_rows(&self, order_id: OrderId) -> Result<Vec<ResultRow>> {
         let mut rows = Vec::new();

@@ -3,6 +3,7 @@
 mod identifiers;
 mod keys;
 mod pattern;
+mod person;
 mod words;
 
 pub(crate) use keys::{
@@ -10,4 +11,5 @@ pub(crate) use keys::{
     is_transliteration, list_characters,
 };
 pub(crate) use pattern::SearchPattern;
+pub(crate) use person::{has_same_name_and_birth, has_same_number, parse_birth_date, to_identity};
 pub(crate) use words::{format_identity_terms, format_text_terms};

@@ -79,7 +79,7 @@ fn list_identifiers(search: &str) -> (Vec<Identifier>, Option<String>) {
 }
 
 /// Returns each date that `text` can mean, as `19850304`. `04/03/1985` has two readings, and `04.03.1985` has one.
-fn list_dates(text: &str) -> Prefixes {
+pub(super) fn list_dates(text: &str) -> Prefixes {
     let parts = text.split(|character: char| !character.is_alphanumeric()).filter(|part| !matches!(*part, "" | "of"));
     let parts = parts.map(|part| match part.trim_end_matches(char::is_alphabetic) {
         "" => part,

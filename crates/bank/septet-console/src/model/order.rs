@@ -7,7 +7,7 @@ use septet_escrow::ResultPublicKey;
 use septet_ledger::{OrderKind, Recipients};
 use serde::{Deserialize, Serialize};
 
-use super::{OrderStatus, Page, Period, RowSummary, define_text_enum};
+use super::{OrderStatus, Page, Period, Person, RowSummary, define_text_enum};
 use crate::{
     ConsoleError,
     time::{DAY_MS, get_time_ms},
@@ -33,6 +33,7 @@ pub const ORDER_KINDS: &[OrderKind] = &[
     OrderKind::LiftHold,
     OrderKind::Seize,
     OrderKind::Balances,
+    OrderKind::FindPerson,
 ];
 
 pub(super) mod base64_bytes {
@@ -73,8 +74,8 @@ pub struct OrderRequest {
     #[schema(value_type = String, content_encoding = "base64")]
     pub document: Vec<u8>,
     /// A text, CSV or XLSX file in Base64: payment references, accounts, or the id of the freeze to lift. A hold, a
-    /// lift of holds or a seizure has a CSV, XLSX or JSON list of rows.
-    #[serde(with = "base64_bytes")]
+    /// lift of holds or a seizure has a CSV, XLSX or JSON list of rows. A search for a person has none.
+    #[serde(default, with = "base64_bytes")]
     #[schema(value_type = String, content_encoding = "base64")]
     pub targets: Vec<u8>,
     /// The column to read, if several contain targets.
@@ -91,7 +92,9 @@ pub struct OrderRequest {
     pub allow_unregistered: bool,
     /// The period of a statement order.
     pub period: Option<Period>,
-    /// The banks that may read the result of a reveal, identify or statement order.
+    /// The person of a `find_person` order.
+    pub person: Option<Person>,
+    /// The banks that may read the result of a reveal, identify, statement or `find_person` order.
     #[serde(default)]
     pub recipient_banks: BTreeSet<BankId>,
     /// The court's key, if the court receives the result directly.
@@ -125,6 +128,7 @@ impl OrderRequest {
             accept_ambiguities: false,
             allow_unregistered: true,
             period: (kind == OrderKind::Statement).then(|| Period { start_ms: 0, end_ms: get_time_ms() + DAY_MS }),
+            person: None,
             recipient_banks: BankId::ALL.into_iter().take(recipient_count).collect(),
             court_key: None,
             is_urgent: false,
@@ -133,10 +137,10 @@ impl OrderRequest {
     }
 }
 
-/// Returns whether orders of `kind` decrypt something for recipients.
+/// Returns whether orders of `kind` disclose something to recipients.
 pub fn has_result(kind: OrderKind) -> bool {
     match kind {
-        OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement => true,
+        OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement | OrderKind::FindPerson => true,
         OrderKind::Freeze
         | OrderKind::Unfreeze
         | OrderKind::Balances
@@ -238,7 +242,9 @@ pub struct OrderRecord {
     pub target_error: Option<String>,
     /// The period of a statement order.
     pub period: Option<Period>,
-    /// Who may read the result of a reveal, identify or statement order.
+    /// The person of a `find_person` order, once its document has arrived.
+    pub person: Option<Person>,
+    /// Who may read the result, if the order has one.
     pub recipients: Option<Recipients>,
     /// The freeze that an unfreeze lifts.
     pub lifts: Option<OrderId>,

@@ -21,6 +21,7 @@ pub(crate) mod order_store;
 pub(crate) mod orders;
 pub(crate) mod peer_service;
 pub(crate) mod peers;
+pub(crate) mod persons;
 pub(crate) mod queue;
 pub(crate) mod receipts;
 pub(crate) mod recovery;
@@ -55,6 +56,7 @@ use self::{
     orders::Orders,
     peer_service::PeerService,
     peers::Peers,
+    persons::Persons,
     queue::OrderQueue,
     receipts::Receipts,
     recovery::Reconciler,
@@ -115,7 +117,9 @@ impl Console {
             let books = Books::new(&environment, &banks, &ledger, &audit_log);
             let order_store = OrderStore::new(&environment);
             let holds = Holds::new(&environment, &ledger, &operations, &audit_log, &order_store);
-            let results = Results::new(&environment, &banks, &ledger, &operations, &audit_log, &order_store, &holds);
+            let persons = Persons::new(&environment, &ledger, &peers, &audit_log, &customers, &order_store);
+            let results =
+                Results::new(&environment, &banks, &ledger, &operations, &audit_log, &order_store, &holds, &persons);
             let orders = Orders::new(&environment, &banks, &ledger, &peers, &audit_log, &order_store, &holds, &results);
             let intake = Intake::new(&environment, &ledger, &audit_log, &order_store, &holds, &orders);
             let queue =
@@ -123,7 +127,7 @@ impl Console {
             let reconciler =
                 Reconciler::new(&environment, &banks, &ledger, &audit_log, &customers, &transfers, &results, &orders);
             let health = Health::new(&environment, &banks, &ledger, &peers);
-            let peer_service = PeerService::new(&environment, &ledger, &peers, &order_store, &orders);
+            let peer_service = PeerService::new(&environment, &ledger, &peers, &order_store, &persons, &orders);
             let Environment { bank, genesis, directory, reconciliation, tasks, .. } = environment;
             Self {
                 bank,

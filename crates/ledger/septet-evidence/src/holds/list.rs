@@ -52,9 +52,10 @@ impl ListEntry {
         jiff::Timestamp::from_millisecond(time_ms as i64).map_or_else(|_| time_ms.to_string(), |time| time.to_string())
     }
 
-    /// Returns a list with only this entry.
-    pub fn to_list(&self) -> Vec<u8> {
-        serde_json::json!([self]).to_string().into()
+    /// Returns a list with this entry once for each of `accounts`, which replace [`Self::account`].
+    pub fn to_list(&self, accounts: &[String]) -> Vec<u8> {
+        let entries = accounts.iter().map(|account| Self { account: account.clone(), ..self.clone() });
+        serde_json::json!(Vec::from_iter(entries)).to_string().into()
     }
 }
 

@@ -4,12 +4,13 @@ use super::Statement;
 use super::trace::{Secrets, Trace, TraceChunk};
 use crate::bundle::extend_committees;
 use crate::chunk::combine_quorum;
+use crate::frame::decode_file;
 use crate::summary::Verdict;
 use crate::{Summary, VerifiedOrder};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature, decode, encode};
+use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature, encode};
 use septet_escrow::{ChunkError, ResultSecretKey, SealedChunk, SealedRecord, SignedShareChunk};
 use septet_ledger::view::{CertifiedMonthKeys, ProvenEntries};
 use septet_ledger::{ChainLink, CommitteeChain};
@@ -52,11 +53,6 @@ pub struct VerifiedStatement {
     pub attesting_banks: Vec<BankId>,
     /// The banks that signed bad shares.
     pub cheating_banks: BTreeSet<BankId>,
-}
-
-fn decode_file<T: BorshDeserialize>(bytes: &[u8], signature: &[u8]) -> Result<T> {
-    let content = bytes.strip_prefix(signature).context("the file has another format")?;
-    decode(content).context("the file is truncated or damaged")
 }
 
 impl VerifiedOrder {

@@ -152,6 +152,7 @@ impl FreezeState {
             OrderAction::Reveal(_)
             | OrderAction::Identify(_)
             | OrderAction::Statement(_)
+            | OrderAction::FindPerson { .. }
             | OrderAction::Seize { .. }
             | OrderAction::Balances { .. } => Ok(false),
         }

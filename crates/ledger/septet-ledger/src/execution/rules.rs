@@ -69,7 +69,10 @@ impl LedgerState {
             OrderAction::LiftHold { rows } => return self.lift_holds(order_id, rows),
             OrderAction::Seize { recipient, rows, .. } => return self.seize_holds(order_id, *recipient, rows),
             OrderAction::Balances { .. } => self.record_inquiry(order_id),
-            OrderAction::Reveal(_) | OrderAction::Identify(_) | OrderAction::Statement(_) => {}
+            OrderAction::Reveal(_)
+            | OrderAction::Identify(_)
+            | OrderAction::Statement(_)
+            | OrderAction::FindPerson { .. } => {}
         }
         Vec::new()
     }

@@ -93,13 +93,18 @@ fn has_neither_rule_in_version_1() {
 }
 
 #[test]
-fn accepts_statement_and_balance_orders_from_version_4() {
+fn accepts_statement_balance_and_person_orders_from_version_4() {
     let accounts = BTreeSet::from([AccountId(1.into())]);
     let recipients = Recipients { banks: BankId::ALL.into(), court_key: None };
+    let find_person = |recipients| OrderAction::FindPerson { commitment: Default::default(), recipients };
     let scope = StatementScope { accounts: accounts.clone(), start_ms: 5, end_ms: 6, recipients };
     let create_order = |bank: &MemoryBank, action| Operation::Order(add_approvals(bank.create_order(1, action)));
     let [mut old_bank, mut bank] = [RuleVersion::V3, RuleVersion::V4].map(MemoryBank::with_escrow_key);
-    for action in [OrderAction::Statement(scope.clone()), OrderAction::Balances { accounts }] {
+    for action in [
+        OrderAction::Statement(scope.clone()),
+        OrderAction::Balances { accounts },
+        find_person(scope.recipients.clone()),
+    ] {
         old_bank.assert_rejected(&create_order(&old_bank, action.clone()), Rejection::InactiveRule);
         bank.assert_accepted(&create_order(&bank, action));
     }
@@ -107,6 +112,8 @@ fn accepts_statement_and_balance_orders_from_version_4() {
     let too_many_accounts = (0..=MAX_STATEMENT_ACCOUNTS as u64).map(|number| AccountId(number.into())).collect();
     let [one_bank, unregistered_court] =
         [None, Some(derive_court_key(1))].map(|court_key| Recipients { banks: [BANK_1].into(), court_key });
+    bank.assert_rejected(&create_order(&bank, find_person(one_bank.clone())), Rejection::InvalidOrder);
+    bank.assert_rejected(&create_order(&bank, find_person(unregistered_court.clone())), Rejection::UnknownCourtKey);
     for (scope, rejection) in [
         (StatementScope { end_ms: 5, ..scope.clone() }, Rejection::InvalidOrder),
         (StatementScope { accounts: too_many_accounts, ..scope.clone() }, Rejection::InvalidOrder),

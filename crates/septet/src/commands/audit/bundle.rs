@@ -77,6 +77,9 @@ pub struct OpenOptions {
 impl OpenOptions {
     pub fn run(self, output: Output) -> Result<()> {
         let (committees, key) = (self.genesis.read_committees()?, read_result_key(&self.key)?);
+        if super::person::is_person_file(&self.sealed_bundle)? {
+            return super::person::open_bundle(&self.sealed_bundle, &committees, &key, &self.output, output);
+        }
         let progress = output.start_progress("Checking shares and decrypting", None);
         let is_statement =
             has_signature(&self.sealed_bundle, &[SealedStatement::SIGNATURE, StatementBundle::SIGNATURE])?;
@@ -126,6 +129,9 @@ impl VerifyOptions {
             return super::holds::verify_bundle(&self.bundle, &committees, paths, output);
         }
         ensure!(self.batch.is_none(), "--batch applies only to the evidence of a hold, lift or seizure");
+        if super::person::is_person_file(&self.bundle)? {
+            return super::person::verify_bundle(&self.bundle, &committees, self.rows.as_deref(), output);
+        }
         if has_signature(&self.bundle, &[StatementBundle::SIGNATURE, SealedStatement::SIGNATURE])? {
             return self.verify_statement(&committees, output);
         }
@@ -195,7 +201,7 @@ fn append_csv_rows(file: &mut File, rows: &[Row], currency: &Currency) -> Result
 }
 
 /// Returns the lines and the JSON fields that the reports of all kinds of order have.
-fn describe_order(
+pub(super) fn describe_order(
     genesis: &Genesis,
     order: &VerifiedOrder,
     row_count: usize,

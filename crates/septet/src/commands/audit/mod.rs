@@ -6,6 +6,7 @@ mod bundle;
 pub(super) mod certificate;
 mod holds;
 mod ledger;
+mod person;
 
 use crate::output::Output;
 use anyhow::{Context, Result};

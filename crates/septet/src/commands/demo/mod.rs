@@ -65,6 +65,10 @@ async fn run_steps(path: &Path, output: Output) -> Result<()> {
     let order_id = run_step(output, "Four approvals of a court order reveal nothing", step).await?;
     let step = orders::complete_reveal(devnet, order_id, [payer, payee]);
     run_step(output, "The fifth approval reveals the payment", step).await?;
+    let account_id =
+        run_step(output, "Find a person's accounts at all banks", orders::find_payer(devnet, payer)).await?;
+    let step = orders::disclose_statement(devnet, account_id, payee);
+    run_step(output, "Disclose that person's statement", step).await?;
 
     cluster.kill_processes(|process| process.bank.get() >= 6);
     run_step(output, "Kill banks 6 and 7, and pay again", payments::pay_again(devnet, payer, payee)).await?;

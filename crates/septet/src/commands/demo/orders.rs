@@ -6,10 +6,10 @@ use super::{
     sign_in,
 };
 use anyhow::{Context, Result, bail, ensure};
-use septet_console::model::{OfficerRole, OrderDetail, OrderFile, OrderRequest, OrderStatus};
-use septet_crypto::{BankId, OrderId, QUORUM};
+use septet_console::model::{OfficerRole, OrderDetail, OrderFile, OrderRequest, OrderStatus, Person};
+use septet_crypto::{AccountId, BankId, OrderId, QUORUM};
 use septet_devnet::Devnet;
-use septet_evidence::{Row, verify_bundle};
+use septet_evidence::{Row, StatementBundle, person::PersonBundle, verify_bundle};
 use septet_ledger::{OrderKind, PaymentReference};
 use septet_wallet::{Wallet, WalletError};
 
@@ -39,6 +39,14 @@ async fn wait_for_commit(devnet: &Devnet, order_id: OrderId) -> Result<OrderDeta
     Ok(maker.wait_for_order(order_id, STEP_TIMEOUT, |detail| detail.order.status == OrderStatus::Committed).await?)
 }
 
+/// Waits for the result of `order_id`, and returns its bundle.
+async fn download_evidence(devnet: &Devnet, order_id: OrderId) -> Result<Vec<u8>> {
+    wait_for_commit(devnet, order_id).await?;
+    let (maker, mut bundle) = (sign_in(devnet, PROPOSER, OfficerRole::Maker)?, Vec::new());
+    maker.download_order_file(order_id, OrderFile::Evidence, &mut bundle).await?;
+    Ok(bundle)
+}
+
 pub async fn propose_reveal(devnet: &Devnet, reference: PaymentReference) -> Result<(OrderId, Vec<String>)> {
     let request = OrderRequest::new_sample(OrderKind::Reveal, "demo-1", [reference]);
     let order_id = propose_order(devnet, &request, QUORUM - 1).await?;
@@ -54,10 +62,7 @@ pub async fn propose_reveal(devnet: &Devnet, reference: PaymentReference) -> Res
 
 pub async fn complete_reveal(devnet: &Devnet, order_id: OrderId, wallets: [&Wallet; 2]) -> Result<((), Vec<String>)> {
     approve_order(devnet, order_id, &[BankId::ALL[QUORUM - 1]]).await?;
-    wait_for_commit(devnet, order_id).await?;
-    let (mut bundle, mut rows) = (Vec::new(), Vec::new());
-    let maker = sign_in(devnet, PROPOSER, OfficerRole::Maker)?;
-    maker.download_order_file(order_id, OrderFile::Evidence, &mut bundle).await?;
+    let (bundle, mut rows) = (download_evidence(devnet, order_id).await?, Vec::new());
     verify_bundle(&devnet.network.verify_committees()?, &mut bundle.as_slice(), |chunk| rows.extend(chunk))?;
     let [Row::Payment { sender, recipient, amount, .. }] = rows[..] else {
         bail!("the result has {} rows, expected one payment", rows.len());
@@ -71,8 +76,38 @@ pub async fn complete_reveal(devnet: &Devnet, order_id: OrderId, wallets: [&Wall
     Ok(((), details))
 }
 
+pub async fn find_payer(devnet: &Devnet, payer: &Wallet) -> Result<(AccountId, Vec<String>)> {
+    let person = Person { name: "CUSTOMER 1".into(), date_of_birth: "31 January 1990".into(), ..Person::default() };
+    let request =
+        OrderRequest { person: Some(person), ..OrderRequest::new_sample(OrderKind::FindPerson, "demo-2", [""; 0]) };
+    let bundle = download_evidence(devnet, propose_order(devnet, &request, QUORUM).await?).await?;
+    let bundle = PersonBundle::from_bytes(&bundle)?;
+    bundle.verify(&devnet.network.verify_committees()?)?;
+    let accounts = Vec::from_iter(bundle.list_accounts().map(|(bank, account_id, _)| (bank, account_id)));
+    let [(bank, account_id)] = accounts[..] else { bail!("the result has {} accounts, expected one", accounts.len()) };
+    ensure!(account_id == payer.get_address().account_id, "the result is not the payer's account");
+    let details = vec![
+        format!("{} has account {account_id:.16}... at bank {bank}", bundle.person.person),
+        format!("the signed answers of {} banks verify offline", bundle.answers.len()),
+    ];
+    Ok((account_id, details))
+}
+
+pub async fn disclose_statement(devnet: &Devnet, account_id: AccountId, payee: &Wallet) -> Result<((), Vec<String>)> {
+    let request = OrderRequest::new_sample(OrderKind::Statement, "demo-2", [account_id]);
+    let bundle = download_evidence(devnet, propose_order(devnet, &request, QUORUM).await?).await?;
+    let statement = StatementBundle::from_bytes(&bundle)?.verify(&devnet.network.verify_committees()?)?.statement;
+    let rows = Vec::from_iter(statement.accounts.iter().flat_map(|account| &account.rows));
+    let expected = (Some(payee.get_address().account_id), PAYMENT_AMOUNT);
+    ensure!(rows.iter().any(|row| (row.counterparty, row.amount) == expected), "the statement lacks the payment");
+    Ok((
+        (),
+        rows.iter().map(|row| format!("{}: {}", row.kind.get_label(), format_amount(devnet, row.amount))).collect(),
+    ))
+}
+
 pub async fn freeze_payer(devnet: &Devnet, payer: &Wallet, payee: &Wallet) -> Result<((), Vec<String>)> {
-    let request = OrderRequest::new_sample(OrderKind::Freeze, "demo-2", [payer.get_address().account_id]);
+    let request = OrderRequest::new_sample(OrderKind::Freeze, "demo-3", [payer.get_address().account_id]);
     let order_id = propose_order(devnet, &request, QUORUM).await?;
     let cutoff = wait_for_commit(devnet, order_id).await?.order.sequence.context("the freeze has no cutoff")?;
     // A console can report the freeze a few round trips before the hosts do. A payment in that time stays pending.

@@ -50,16 +50,14 @@ impl RowOptions {
     }
 
     pub fn to_list(&self, accounts: &[String]) -> Result<Vec<u8>> {
-        let [account] = accounts else { bail!("name one account, or several rows in --targets-file") };
         let entry = ListEntry {
-            account: account.clone(),
             amount: self.amount.clone().context("--amount is missing")?,
             hold: self.hold.clone().unwrap_or_default(),
             priority: self.priority.into(),
             expiry: self.expiry.map(ListEntry::format_expiry).unwrap_or_default(),
             ..ListEntry::default()
         };
-        Ok(entry.to_list())
+        Ok(entry.to_list(accounts))
     }
 }
 

@@ -7,11 +7,12 @@ use clap::Args;
 use septet_console::{
     ConsoleClient, ErrorCode,
     model::{
-        MAX_DOCUMENT_BYTES, ORDER_KINDS, OrderPreview, OrderRequest, OrderStatus, Overlap, Period, RowReport, has_rows,
+        MAX_DOCUMENT_BYTES, ORDER_KINDS, OrderPreview, OrderRequest, OrderStatus, Overlap, Period, Person, RowReport,
+        SearchOutcome, has_rows,
     },
     time::parse_time,
 };
-use septet_crypto::BankId;
+use septet_crypto::{BankId, OrderId};
 use septet_ledger::OrderKind;
 use septet_table::{MAX_FILE_BYTES, read_bounded_file};
 
@@ -24,12 +25,27 @@ pub struct ProposeOptions {
     #[arg(value_parser = create_enum_parser(ORDER_KINDS))]
     kind: OrderKind,
     /// Payment references (reveal), accounts (freeze, identify, statement, balances), the id of one freeze order
-    /// (unfreeze), or one debtor's account (hold, lift_hold, seize)
-    #[arg(required_unless_present = "targets_file", conflicts_with = "targets_file")]
+    /// (unfreeze), or debtors' accounts, each with the whole --amount (hold, lift_hold, seize)
+    #[arg(
+        required_unless_present_any = ["targets_file", "accounts_of", "name", "date_of_birth", "identity_number"],
+        conflicts_with_all = ["targets_file", "accounts_of"]
+    )]
     targets: Vec<String>,
     /// Read the targets from a text, CSV or XLSX file, or the rows of a hold, lift or seizure from CSV, XLSX or JSON
     #[arg(long, value_name = "FILE")]
     targets_file: Option<PathBuf>,
+    /// Use the accounts that this find_person order has found, if they are those of one person
+    #[arg(long, value_name = "ORDER_ID", conflicts_with = "targets_file")]
+    accounts_of: Option<OrderId>,
+    /// The name of the person of a find_person order
+    #[arg(long)]
+    name: Option<String>,
+    /// That person's date of birth, which a name needs
+    #[arg(long, value_name = "DATE")]
+    date_of_birth: Option<String>,
+    /// That person's identity number, instead of the name or in addition to it
+    #[arg(long)]
+    identity_number: Option<String>,
     /// The heading or letter of the column to read if several contain targets, or "all"
     #[arg(long)]
     column: Option<String>,
@@ -85,7 +101,18 @@ pub struct ProposeOptions {
 }
 
 impl ProposeOptions {
-    pub async fn propose_order(self, client: &ConsoleClient, output: Output) -> Result<()> {
+    pub async fn propose_order(mut self, client: &ConsoleClient, output: Output) -> Result<()> {
+        if let Some(order_id) = self.accounts_of {
+            let result = client.get_person_accounts(order_id).await?;
+            let are_matches =
+                result.accounts.iter().all(|found| found.matches_identity_number || found.matches_name_and_birth);
+            ensure!(
+                result.outcome == SearchOutcome::OnePerson && result.gaps.is_empty() && are_matches,
+                "--accounts-of needs one matching person and the complete answers of seven banks; read `septet order \
+                 result {order_id}`, and name the accounts yourself"
+            );
+            self.targets = result.accounts.iter().map(|found| found.account.to_string()).collect();
+        }
         let is_dry_run = self.dry_run;
         submit_request(client, self.read_request()?, is_dry_run, output).await
     }
@@ -97,7 +124,10 @@ impl ProposeOptions {
             None => self.targets.join("\n").into(),
         };
         ensure!(has_rows(self.kind) || self.row.is_empty(), "only a hold, a lift_hold or a seize order has an amount");
+        let [name, date_of_birth, identity_number] =
+            [self.name, self.date_of_birth, self.identity_number].map(Option::unwrap_or_default);
         Ok(OrderRequest {
+            person: Some(Person { name, date_of_birth, identity_number }).filter(|person| *person != Person::default()),
             kind: self.kind,
             court: self.court,
             case_number: self.case_number,

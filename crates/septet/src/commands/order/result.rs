@@ -6,10 +6,11 @@ use anyhow::{Result, bail};
 use clap::Args;
 use septet_console::{
     ConsoleClient,
-    model::{AccountRow, CounterpartyTotal, OrderFile, Page, ResultRow, StatementPage},
+    model::{AccountRow, CounterpartyTotal, OrderFile, Page, PersonResult, ResultRow, StatementPage},
     time::format_time_with_seconds,
 };
 use septet_crypto::OrderId;
+use septet_evidence::person::LIMITS;
 use septet_ledger::{Currency, OrderKind};
 
 use crate::{
@@ -24,6 +25,9 @@ pub struct ResultOptions {
     /// Print each account's totals instead of the payments
     #[arg(long)]
     totals: bool,
+    /// First ask the banks that have not answered a search for a person again
+    #[arg(long)]
+    ask_again: bool,
     /// Export every row to a .csv or .xlsx file
     #[arg(long = "output", value_name = "FILE", conflicts_with_all = ["totals", "search", "offset", "limit"])]
     output_path: Option<PathBuf>,
@@ -33,6 +37,9 @@ pub struct ResultOptions {
 
 impl ResultOptions {
     pub async fn print_result(self, client: &ConsoleClient, output: Output) -> Result<()> {
+        if self.ask_again {
+            client.request_missing_answers(self.order_id).await?;
+        }
         if let Some(path) = &self.output_path {
             let content = match path.extension().unwrap_or_default().to_ascii_lowercase().to_str() {
                 Some("csv") => OrderFile::Csv,
@@ -45,7 +52,12 @@ impl ResultOptions {
             .await;
         }
         let currency = client.get_profile().await?.currency;
-        if client.get_order(self.order_id).await?.order.kind == OrderKind::Statement {
+        let kind = client.get_order(self.order_id).await?.order.kind;
+        if kind == OrderKind::FindPerson {
+            let result = client.get_person_accounts(self.order_id).await?;
+            return output.print(&result, format_person_result(&result));
+        }
+        if kind == OrderKind::Statement {
             let page = client.get_statement(self.order_id, &self.page.into()).await?;
             let rows = if self.totals { String::new() } else { format_statement_rows(&page, &currency) };
             return output.print(&page, format_summaries(&page, &currency) + &rows);
@@ -57,6 +69,30 @@ impl ResultOptions {
         let page = client.get_result_rows(self.order_id, &self.page.into()).await?;
         output.print(&page, format_rows(&page, &currency))
     }
+}
+
+fn format_person_result(result: &PersonResult) -> String {
+    let rows = result.accounts.iter().map(|found| {
+        let matched_fields = match (found.matches_identity_number, found.matches_name_and_birth) {
+            (true, true) => "all",
+            (true, false) => "number",
+            (false, true) => "name and birth",
+            (false, false) => "nothing",
+        };
+        [
+            found.holder_number.to_string(),
+            found.account.to_string(),
+            found.home_bank.to_string(),
+            matched_fields.into(),
+            found.identity.identity_number.clone(),
+            found.identity.date_of_birth.clone(),
+            format!("{}, {}", found.identity.name, found.identity.address),
+        ]
+    });
+    let header = ["PERSON", "ACCOUNT", "BANK", "MATCHES BY", "IDENTITY NUMBER", "BORN", "NAME AND ADDRESS"];
+    let table = if result.accounts.is_empty() { String::new() } else { format_table(header, rows) + "\n" };
+    let summary = [vec![result.describe_outcome()], result.gaps.clone()].concat().join("\n");
+    format!("{summary}\n\n{table}What the result does not prove:\n- {}", LIMITS.join("\n- "))
 }
 
 fn format_summaries(page: &StatementPage, currency: &Currency) -> String {

@@ -77,6 +77,7 @@ pub fn format_detail(OrderDetail { order, banks, progress }: &OrderDetail) -> St
         ("Document", format_optional(order.document_name.as_ref())),
         ("Document SHA-256", order.document_hash.to_string()),
         ("Targets", order.target_count.to_string()),
+        ("Person", format_optional(order.person.as_ref())),
         ("Period", format_optional(order.period)),
         ("Excluded rows", format_optional(Some(order.excluded_row_count).filter(|&count| count > 0))),
         ("Target error", format_optional(order.target_error.as_ref())),

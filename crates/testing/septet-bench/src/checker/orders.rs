@@ -94,6 +94,7 @@ impl<'a> OrderChecker<'a> {
             OrderAction::Reveal(_)
             | OrderAction::Identify(_)
             | OrderAction::Statement(_)
+            | OrderAction::FindPerson { .. }
             | OrderAction::Balances { .. }
             | OrderAction::Hold { .. }
             | OrderAction::LiftHold { .. }

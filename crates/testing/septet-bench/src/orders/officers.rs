@@ -143,7 +143,11 @@ impl Officers {
             OrderKind::Freeze | OrderKind::Unfreeze | OrderKind::Hold | OrderKind::LiftHold | OrderKind::Seize => {
                 Some(self.poll_permits[bank.to_index()].acquire().await?)
             }
-            OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement | OrderKind::Balances => None,
+            OrderKind::Reveal
+            | OrderKind::Identify
+            | OrderKind::Statement
+            | OrderKind::Balances
+            | OrderKind::FindPerson => None,
         };
         let poll = async || {
             let detail = self.get_maker(bank).get_order(order_id).await?;

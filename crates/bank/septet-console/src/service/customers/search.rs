@@ -8,7 +8,7 @@ use septet_crypto::{AccountId, Digest};
 use super::Customers;
 use crate::{
     ErrorCode, Result,
-    matching::{SearchPattern, derive_identity_key, is_transliteration},
+    matching::{SearchPattern, derive_identity_key, has_same_name_and_birth, has_same_number},
     model::{CustomerAccount, IdentityRecord, IdentityStatus, Page, PageQuery},
     service::{Officer, Permission, to_ledger_error},
     storage::{IndexedTable, RowExt as _, Search, query_rows},
@@ -43,13 +43,6 @@ pub(crate) fn find_account(
     let sql = "SELECT * FROM account_states WHERE account_id = ?";
     let read_row = |row: &Row<'_>| Ok((read_account(row)?, row.parse_column("operation_id")?));
     Ok(connection.query_one(sql, [account_id.to_string()], read_row).optional()?)
-}
-
-/// A transliteration can equal another person's number, so it counts only with the same date of birth.
-fn has_same_number(first: &IdentityRecord, second: &IdentityRecord) -> bool {
-    derive_identity_key(&first.identity_number) == derive_identity_key(&second.identity_number)
-        || (first.date_of_birth == second.date_of_birth
-            && is_transliteration(&first.identity_number, &second.identity_number))
 }
 
 impl Customers {
@@ -107,17 +100,25 @@ impl Customers {
         if account.identity_status == IdentityStatus::Missing {
             return Ok(Vec::new());
         }
-        let IdentityRecord { name, date_of_birth, .. } = &account.identity;
         let mut accounts = self.load_similar_accounts(&account.identity)?;
-        // Either name may have a middle name that the other lacks.
-        let name_pattern = SearchPattern::new(name, &self.genesis.currency);
         accounts.retain(|CustomerAccount { identity, .. }| {
-            identity.date_of_birth == *date_of_birth
-                && !has_same_number(identity, &account.identity)
-                && (name_pattern.matches_text(&identity.name)
-                    || SearchPattern::new(&identity.name, &self.genesis.currency).matches_text(name))
+            has_same_name_and_birth(identity, &account.identity) && !has_same_number(identity, &account.identity)
         });
         Ok(accounts)
+    }
+
+    /// Returns the accounts with the identity number of `person`, or with its name and date of birth.
+    pub fn load_person_accounts(&self, person: &IdentityRecord) -> Result<Vec<CustomerAccount>> {
+        let mut accounts = self.load_similar_accounts(person)?;
+        accounts.retain(|CustomerAccount { identity, .. }| {
+            has_same_number(identity, person) || has_same_name_and_birth(identity, person)
+        });
+        Ok(accounts)
+    }
+
+    pub fn count_unidentified_accounts(&self) -> Result<u32> {
+        let sql = "SELECT count(*) FROM accounts WHERE identity_status = 'missing'";
+        self.storage.records.read(|connection| Ok(connection.query_one(sql, (), |row| row.get(0))?))
     }
 
     /// Returns how many active freezes cover each of `accounts`.

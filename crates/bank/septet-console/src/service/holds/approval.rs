@@ -204,7 +204,7 @@ impl Holds {
 
     /// Compares the rows of `proposal` with its `document`, and returns the signer's key if that is a signed batch.
     pub fn verify_rows(&self, proposal: &Proposal, document: &[u8]) -> anyhow::Result<Option<ResultPublicKey>> {
-        let Proposal { order, details } = proposal;
+        let Proposal { order, details, .. } = proposal;
         if !has_rows(order.get_kind()) {
             return Ok(None);
         }

@@ -7,7 +7,8 @@ use septet_crypto::{DecodeError, Digest, OrderId, hash_value, parse_pasted_text}
 use septet_evidence::holds::{HoldList, ListedRow, list_order_rows};
 use septet_ledger::{
     CaseReference, MAX_BALANCE_ACCOUNTS, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MAX_STATEMENT_ACCOUNTS,
-    MIN_RECIPIENT_BANKS, Order, OrderAction, OrderError, OrderKind, Recipients, StatementScope, TargetLabel,
+    MIN_RECIPIENT_BANKS, Order, OrderAction, OrderError, OrderKind, Recipients, SaltedPerson, StatementScope,
+    TargetLabel,
 };
 use septet_messages::console::{IntakeDetails, ListReport, Proposal, SignedProposal};
 use septet_table::RowLocation;
@@ -33,6 +34,7 @@ use crate::{
             MAX_AMBIGUITY_BYTES, MAX_APPROVAL_PERIOD_DAYS, MAX_DESCRIBED_AMBIGUITIES, build_action,
             check_approval_deadline, hash_document, normalize_proposal, select_accounts,
         },
+        persons::normalize_person,
     },
     storage::query_rows,
     time::{DAY_MS, get_ledger_time_ms, get_time_ms},
@@ -73,7 +75,7 @@ impl PreparedOrder {
 
     /// Returns a detail in which `earlier_order`, which has the same intake hash, differs.
     fn find_difference(&self, earlier_order: &OrderRecord) -> Option<&'static str> {
-        let Proposal { order, details } = self.get_proposal();
+        let Proposal { order, details, .. } = self.get_proposal();
         // `build_proposal` moves the approval deadline by a millisecond for each withdrawn order.
         let has_other_period = self.has_explicit_approval_deadline
             && earlier_order.approval_deadline_ms.abs_diff(order.approval_deadline_ms) >= 1000;
@@ -195,6 +197,11 @@ fn check_request(request: &OrderRequest) -> Result<()> {
             require!(start_ms <= get_ledger_time_ms(), InvalidInput, "the period starts in the future");
         }
     }
+    require!(
+        request.person.is_none() || kind == OrderKind::FindPerson,
+        InvalidInput,
+        "an order of kind {kind} takes no person"
+    );
     let has_recipients = !request.recipient_banks.is_empty() || request.court_key.is_some();
     require!(
         has_result(kind) || !has_recipients,
@@ -237,13 +244,14 @@ impl Intake {
     pub async fn prepare_order(&self, officer: &Officer, request: &OrderRequest) -> Result<PreparedOrder> {
         officer.check_permission(Permission::EnterOrders)?;
         check_request(request)?;
-        let (action, targets) = self.read_action(request).await?;
+        let person = self.salt_person(request)?;
+        let (action, targets) = self.read_action(request, person.as_ref()).await?;
         let ambiguities = convert_reports(targets.ambiguities);
         let list_report = ListReport {
             excluded_row_count: targets.invalid_rows.len() as u32,
             ambiguities: describe_ambiguities(&ambiguities),
         };
-        let proposal = self.build_proposal(request, action, list_report)?;
+        let proposal = self.build_proposal(request, action, list_report, person)?;
         if let Err(error @ OrderError::TotalOverflow) = proposal.order.validate() {
             return Err(ErrorCode::InvalidInput.with_message(error));
         }
@@ -297,8 +305,28 @@ impl Intake {
         Ok(prepared)
     }
 
-    async fn read_action(&self, request: &OrderRequest) -> Result<(OrderAction, TargetList)> {
+    /// The salt derives from a secret key, so that an order that is entered again has the same action.
+    fn salt_person(&self, request: &OrderRequest) -> Result<Option<SaltedPerson>> {
+        let Some(person) = request.person.as_ref().map(normalize_person).transpose()? else { return Ok(None) };
+        let salt =
+            self.storage.key.hash_value("septet/console/person-salt/v1", &(hash_document(&request.document), &person));
+        Ok(Some(SaltedPerson { salt, person }))
+    }
+
+    async fn read_action(
+        &self,
+        request: &OrderRequest,
+        person: Option<&SaltedPerson>,
+    ) -> Result<(OrderAction, TargetList)> {
+        let recipients = Recipients { banks: request.recipient_banks.clone(), court_key: request.court_key };
         let limit = match request.kind {
+            OrderKind::FindPerson => {
+                let person = person.filter(|_| request.targets.is_empty()).ok_or_else(|| {
+                    ErrorCode::InvalidInput.with_message("a find_person order needs a person, and takes no targets")
+                })?;
+                let action = OrderAction::FindPerson { commitment: person.compute_commitment(), recipients };
+                return Ok((action, TargetList::default()));
+            }
             OrderKind::Unfreeze => return Ok((parse_unfreeze(&request.targets)?, TargetList::default())),
             OrderKind::Freeze => MAX_FREEZE_ACCOUNTS,
             OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
@@ -319,7 +347,6 @@ impl Intake {
             request.kind
         );
         self.check_targets(request, &mut targets).await?;
-        let recipients = Recipients { banks: request.recipient_banks.clone(), court_key: request.court_key };
         if let Some(Period { start_ms, end_ms }) = request.period {
             let accounts = select_accounts(&targets.labels).collect();
             return Ok((OrderAction::Statement(StatementScope { accounts, start_ms, end_ms, recipients }), targets));
@@ -341,7 +368,13 @@ impl Intake {
         Ok(())
     }
 
-    fn build_proposal(&self, request: &OrderRequest, action: OrderAction, list_report: ListReport) -> Result<Proposal> {
+    fn build_proposal(
+        &self,
+        request: &OrderRequest,
+        action: OrderAction,
+        list_report: ListReport,
+        person: Option<SaltedPerson>,
+    ) -> Result<Proposal> {
         let now_ms = get_time_ms();
         let period_ms = request.deadline_ms.saturating_sub(now_ms) + DEFAULT_APPROVAL_PERIOD_MS;
         // Fast clocks can have left block time far ahead of this clock.
@@ -363,6 +396,7 @@ impl Intake {
                 document_name: request.document_name.clone(),
                 list_report,
             },
+            person,
         };
         normalize_proposal(&mut proposal)?;
         proposal.order.details_hash = proposal.details.compute_hash();

@@ -39,6 +39,7 @@ pub(crate) fn read_order(row: &Row<'_>) -> rusqlite::Result<OrderRecord> {
             .get::<_, Option<u64>>("period_start_ms")?
             .zip(row.get("period_end_ms")?)
             .map(|(start_ms, end_ms)| Period { start_ms, end_ms }),
+        person: row.decode_optional("person")?,
         recipients: row.decode_optional("recipients")?,
         lifts: row.parse_optional("lifts")?,
         lifted_by: row.parse_optional("lifted_by")?,
@@ -136,14 +137,14 @@ impl OrderStore {
         content: &OrderContent,
         target_error: Option<&str>,
     ) -> Result<()> {
-        let Proposal { order, details } = &content.signed_proposal.proposal;
+        let Proposal { order, details, person } = &content.signed_proposal.proposal;
         let IntakeDetails { legal_basis, served_ms, deadline_ms, document_name, list_report } = details;
         self.insert_order(connection, content.order_id, order, *served_ms)?;
         let search_text = format!("{} {} {legal_basis}", order.case.court, order.case.case_number).to_lowercase();
         let mut statement = connection.prepare_cached(
             "UPDATE orders
              SET legal_basis = ?, served_ms = ?, deadline_ms = ?, document_name = ?, excluded_row_count = ?,
-                 target_error = ?, search_text = ?, intake_hash = ?, batch_key = ?
+                 target_error = ?, search_text = ?, intake_hash = ?, batch_key = ?, person = ?
              WHERE order_id = ?",
         )?;
         statement.execute((
@@ -156,6 +157,7 @@ impl OrderStore {
             search_text,
             (order.proposer == self.bank).then(|| compute_intake_hash(order)),
             content.batch_key.map(|key| key.to_string()),
+            person.as_ref().map(|salted| encode(&salted.person)),
             content.order_id.to_string(),
         ))?;
         end_redundant_lifts(connection, content.order_id)

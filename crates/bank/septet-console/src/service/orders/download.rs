@@ -311,6 +311,7 @@ impl Orders {
                 }
                 labels.is_empty()
             }
+            OrderAction::FindPerson { .. } => labels.is_empty(),
             OrderAction::Hold { .. } | OrderAction::LiftHold { .. } | OrderAction::Seize { .. } => {
                 list_row_targets(order) == labels
             }

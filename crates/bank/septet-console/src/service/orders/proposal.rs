@@ -12,9 +12,9 @@ use sha2::{Digest as _, Sha256};
 use tokio::task::block_in_place;
 
 use crate::{
-    Result,
+    ErrorCode, Result,
     error::require,
-    service::normalize_text,
+    service::{normalize_text, persons::normalize_person},
     time::{DAY_MS, MAX_TIME_MS, get_ledger_time_ms},
 };
 
@@ -28,9 +28,19 @@ pub(crate) fn hash_document(document: &[u8]) -> Digest {
     block_in_place(|| Digest(Sha256::digest(document).into()))
 }
 
-/// Normalizes the texts of `proposal` and checks its times. It applies to other banks' proposals too.
+/// Normalizes the texts of `proposal` and checks its times and its person. It applies to other banks' proposals too.
 pub(crate) fn normalize_proposal(proposal: &mut Proposal) -> Result<()> {
-    let Proposal { order, details } = proposal;
+    let Proposal { order, details, person } = proposal;
+    if let OrderAction::FindPerson { commitment, .. } = order.action {
+        let salted = person.as_ref().filter(|salted| salted.compute_commitment() == commitment);
+        let salted =
+            salted.ok_or_else(|| ErrorCode::InvalidInput.with_message("the order commits to another person"))?;
+        require!(
+            normalize_person(&salted.person)? == salted.person,
+            InvalidInput,
+            "the order's person is not normalized"
+        );
+    }
     for (field, text, max_bytes) in [
         ("the court", &mut order.case.court, MAX_CASE_TEXT_BYTES),
         ("the case number", &mut order.case.case_number, MAX_CASE_TEXT_BYTES),

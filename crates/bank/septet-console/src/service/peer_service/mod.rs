@@ -8,7 +8,10 @@ use septet_config::BankDirectory;
 use septet_crypto::{BankId, SigningKey};
 
 use crate::{
-    service::{Environment, ledger::Ledger, order_store::OrderStore, orders::Orders, peers::Peers, tasks::TaskSpawner},
+    service::{
+        Environment, ledger::Ledger, order_store::OrderStore, orders::Orders, peers::Peers, persons::Persons,
+        tasks::TaskSpawner,
+    },
     storage::Storage,
 };
 
@@ -21,6 +24,7 @@ pub(crate) struct PeerService {
     ledger: Arc<Ledger>,
     peers: Arc<Peers>,
     order_store: Arc<OrderStore>,
+    persons: Arc<Persons>,
     orders: Arc<Orders>,
 }
 
@@ -30,6 +34,7 @@ impl PeerService {
         ledger: &Arc<Ledger>,
         peers: &Arc<Peers>,
         order_store: &Arc<OrderStore>,
+        persons: &Arc<Persons>,
         orders: &Arc<Orders>,
     ) -> Arc<Self> {
         Arc::new(Self {
@@ -41,6 +46,7 @@ impl PeerService {
             ledger: ledger.clone(),
             peers: peers.clone(),
             order_store: order_store.clone(),
+            persons: persons.clone(),
             orders: orders.clone(),
         })
     }

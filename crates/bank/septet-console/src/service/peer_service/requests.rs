@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use commonware_runtime::Supervisor as _;
 use rusqlite::OptionalExtension as _;
-use septet_crypto::{Digest, OrderId, SigningKey};
+use septet_crypto::{BankId, Digest, OrderId, SigningKey};
 use septet_ledger::Role;
 use septet_messages::console::{ConsoleProtocol, ConsoleRequest, ConsoleResponse, FEED_POLL_TIMEOUT};
 
 use super::PeerService;
 use crate::{Result, model::WorkerHealth, storage::RowExt as _};
 
-/// Limits the proposals and documents that one bank downloads.
+/// Limits the proposals, documents and answers that one bank downloads.
 type ReadLimiter = septet_link::ReadLimiter<{ 32 << 20 }>;
 
 impl PeerService {
@@ -19,11 +19,15 @@ impl PeerService {
         let committee = self.directory.get_committee();
         let allowed_keys = self.peers.clients.keys().map(|&bank| committee.get_bank(bank).console_key);
         let service = self.clone();
-        let limiters: BTreeMap<_, Arc<ReadLimiter>> = allowed_keys.clone().map(|key| (key, Arc::default())).collect();
+        let callers: BTreeMap<_, (_, Arc<ReadLimiter>)> = allowed_keys
+            .clone()
+            .zip(self.peers.clients.keys())
+            .map(|(key, &bank)| (key, (bank, Arc::default())))
+            .collect();
         let handler = move |key, request| {
             let service = service.clone();
-            let limiter = limiters[&key].clone();
-            async move { service.answer_peer(request, &limiter).await.unwrap_or(ConsoleResponse::Unavailable) }
+            let (caller, limiter) = callers[&key].clone();
+            async move { service.answer_peer(caller, request, &limiter).await.unwrap_or(ConsoleResponse::Unavailable) }
         };
         let context = self.tasks.context.child("server");
         let server = septet_link::serve::<ConsoleProtocol, _>(
@@ -39,7 +43,12 @@ impl PeerService {
         Ok(())
     }
 
-    async fn answer_peer(&self, request: ConsoleRequest, limiter: &ReadLimiter) -> Result<ConsoleResponse> {
+    async fn answer_peer(
+        &self,
+        caller: BankId,
+        request: ConsoleRequest,
+        limiter: &ReadLimiter,
+    ) -> Result<ConsoleResponse> {
         match request {
             ConsoleRequest::ReadFeed { author, cursor } => {
                 let page = tokio::time::timeout(FEED_POLL_TIMEOUT, self.orders.wait_for_page(author, cursor)).await;
@@ -61,6 +70,12 @@ impl PeerService {
                     ))
                 };
                 self.serve_content(order_id, limiter, read_proposal).await
+            }
+            ConsoleRequest::FindPerson(order_id) => {
+                limiter.run_read(&*self.tasks.context, self.persons.answer_bank(order_id, caller)).await
+            }
+            ConsoleRequest::FindPersonForCourt(order_id) => {
+                limiter.run_read(&*self.tasks.context, self.persons.answer_court(order_id, caller)).await
             }
             ConsoleRequest::GetDocument(order_id) => {
                 self.serve_content(order_id, limiter, |hash| {

@@ -104,7 +104,10 @@ impl OrderQueue {
                 final_progress.as_deref().map(serde_json::from_str).transpose().map_err(anyhow::Error::from)?;
             let progress = final_progress.or(live_progress);
             let banks = BankId::ALL.into_iter().map(|bank| {
-                let shares = progress.as_ref().map(|progress| progress.shares[bank.to_index()]);
+                let shares = progress
+                    .as_ref()
+                    .filter(|_| order.kind != septet_ledger::OrderKind::FindPerson)
+                    .map(|progress| progress.shares[bank.to_index()]);
                 Ok(BankParticipation { shares, ..self.read_participation(connection, &order, bank)? })
             });
             Ok(OrderDetail { banks: banks.collect::<Result<_>>()?, order, progress })

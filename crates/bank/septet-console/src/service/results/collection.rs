@@ -123,6 +123,9 @@ impl Results {
         if order.kind == OrderKind::Statement {
             return self.collect_statement(order_id).await;
         }
+        if order.kind == OrderKind::FindPerson {
+            return self.collect_person(order_id).await;
+        }
         let mut progress = CollectionProgress {
             row_count: 0,
             decrypted_ms: None,
@@ -180,11 +183,15 @@ impl Results {
     /// Marks each result whose files are missing as not collected, so that it is decrypted again.
     fn reset_missing_results(&self) -> Result<()> {
         self.storage.records.write(|connection| {
-            let sql = "SELECT order_id FROM orders WHERE final_progress IS NOT NULL";
-            for order_id in query_rows(connection, sql, (), |row| row.parse_column::<OrderId>("order_id"))? {
+            let sql = "SELECT order_id, kind FROM orders WHERE final_progress IS NOT NULL";
+            let read_row =
+                |row: &rusqlite::Row<'_>| Ok((row.parse_column::<OrderId>("order_id")?, row.get::<_, String>("kind")?));
+            for (order_id, kind) in query_rows(connection, sql, (), read_row)? {
                 let paths = [ROWS_EXTENSION, SHARES_EXTENSION]
                     .map(|extension| self.storage.get_result_path(order_id, extension));
-                if !paths.iter().all(|path| path.exists()) {
+                // A search for a person has no shares.
+                let file_count = if kind == OrderKind::FindPerson.to_string() { 1 } else { paths.len() };
+                if !paths[..file_count].iter().all(|path| path.exists()) {
                     connection.execute(
                         "UPDATE orders SET final_progress = NULL WHERE order_id = ?",
                         [order_id.to_string()],

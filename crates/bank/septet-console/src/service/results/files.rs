@@ -3,7 +3,7 @@
 use std::{fs::File, io, sync::Arc};
 
 use septet_crypto::{BankId, OrderId};
-use septet_evidence::{Statement, check_sealed_bundle, open_bundle};
+use septet_evidence::{Statement, check_sealed_bundle, open_bundle, person::PersonBundle};
 use septet_ledger::{OrderKind, view::GetOrder};
 use septet_table::{Cell, write_csv, write_xlsx};
 use tokio::task::block_in_place;
@@ -112,6 +112,12 @@ impl Results {
                 &mut self.load_statement(order)?.statement.list_cells(currency),
             );
         }
+        if order.kind == OrderKind::FindPerson {
+            return write_table(
+                PersonBundle::COLUMN_NAMES,
+                &mut self.load_person_bundle(order)?.list_cells().into_iter(),
+            );
+        }
         let result = self.load_result(order)?;
         let header = result.rows.first().map(ResultRow::list_column_names).unwrap_or_default();
         write_table(header, &mut result.rows.iter().map(|row| row.to_cells(currency)))
@@ -120,6 +126,9 @@ impl Results {
     fn export_evidence(self: &Arc<Self>, order: &OrderRecord) -> Result<WriteContent> {
         if order.kind == OrderKind::Statement {
             return self.load_statement_bundle(order).map(wrap_bytes);
+        }
+        if order.kind == OrderKind::FindPerson {
+            return Ok(wrap_bytes(self.load_person_bundle(order)?.to_bytes()));
         }
         check_collected(order)?;
         let (committees, result_key) = (self.directory.committees.clone(), self.directory.secrets.read_result_key()?);
@@ -143,6 +152,10 @@ impl Results {
         require!(order.sequence.is_some(), Conflict, "the order is not committed");
         if order.kind == OrderKind::Statement {
             let (package, silent_banks) = self.collect_court_statement(order.order_id).await?;
+            return Ok((wrap_bytes(package), silent_banks));
+        }
+        if let (OrderKind::FindPerson, Some(court_key)) = (order.kind, order.get_court_key()) {
+            let (package, silent_banks) = self.collect_court_person(order.order_id, &court_key).await?;
             return Ok((wrap_bytes(package), silent_banks));
         }
         let directory = self.storage.create_temporary_directory()?;

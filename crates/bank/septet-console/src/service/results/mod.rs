@@ -1,7 +1,8 @@
-//! The results of reveal, identify and statement orders: encrypted on disk, and decrypted only in a bounded cache.
+//! The results of orders: encrypted on disk, and decrypted only in a bounded cache.
 
 mod collection;
 mod files;
+mod persons;
 mod result_set;
 mod selection;
 mod statements;
@@ -36,6 +37,7 @@ use crate::{
         ledger::Ledger,
         operations::Operations,
         order_store::{OrderStore, load_order},
+        persons::Persons,
         tasks::{JobQueue, TaskSpawner},
     },
     storage::Storage,
@@ -59,6 +61,9 @@ pub(crate) struct Results {
     audit_log: Arc<AuditLog>,
     order_store: Arc<OrderStore>,
     holds: Arc<Holds>,
+    persons: Arc<Persons>,
+    /// Held while late answers are added to a stored search for a person.
+    answers_lock: Mutex<()>,
     cache: Mutex<VecDeque<(OrderId, Arc<ResultSet>)>>,
     running_collections: Mutex<HashMap<OrderId, CollectionProgress>>,
     selections: SelectionStore,
@@ -74,6 +79,7 @@ impl Results {
         audit_log: &Arc<AuditLog>,
         order_store: &Arc<OrderStore>,
         holds: &Arc<Holds>,
+        persons: &Arc<Persons>,
     ) -> Arc<Self> {
         Arc::new(Self {
             bank: environment.bank,
@@ -87,6 +93,8 @@ impl Results {
             audit_log: audit_log.clone(),
             order_store: order_store.clone(),
             holds: holds.clone(),
+            persons: persons.clone(),
+            answers_lock: Default::default(),
             cache: Default::default(),
             running_collections: Default::default(),
             selections: Default::default(),
@@ -160,6 +168,7 @@ impl Results {
             return Ok(result);
         }
         require!(order.kind != OrderKind::Statement, NotFound, "the result of a statement order is its statement");
+        require!(order.kind != OrderKind::FindPerson, NotFound, "the result of a search for a person is its accounts");
         check_collected(order)?;
         let rows = self.read_result_file(order.order_id, ROWS_EXTENSION)?;
         Ok(self.insert_cached(order.order_id, ResultSet::new(rows)))
@@ -186,7 +195,8 @@ fn check_collected(order: &OrderRecord) -> Result<()> {
     require!(
         order.status == OrderStatus::Committed,
         Unavailable,
-        "the banks' decryption shares are still being collected"
+        "the banks' {} are still being collected",
+        if order.kind == OrderKind::FindPerson { "answers" } else { "decryption shares" }
     );
     Ok(())
 }

@@ -26,11 +26,15 @@ pub fn render_row_inputs(fields: &Fields, kind: OrderKind, currency: &Currency, 
         OrderKind::LiftHold => (format!("{example}, or \"all\" to end the hold."), "account, hold and amount"),
         _ => (format!("{example}, or \"all\" for all that the hold has caught."), "account, hold and amount"),
     };
+    let account_hint = match kind {
+        OrderKind::Hold => "An account id or an address, or several with commas. The whole amount is held on each.",
+        _ => "An account id or an address.",
+    };
     let priority_hint = format!("A lower number catches the account's money first. The default is {DEFAULT_PRIORITY}.");
     let expiry_hint = format!("Time zone: {}.", get_time_zone_name());
     html! {
         .columns {
-            (create_input("account", "Debtor's account").with_hint("An account id or an address."))
+            (create_input("account", "Debtor's account").with_hint(account_hint))
             (create_input("amount", "Amount").with_hint(&amount_hint))
             @if kind == OrderKind::Hold {
                 (create_input("priority", "Priority (optional)").with_hint(&priority_hint))
@@ -66,7 +70,8 @@ pub fn read_list(fields: &Fields, uploaded_list: Option<&[u8]>) -> Result<Vec<u8
     require!(has_row, InvalidInput, "the order has no row; enter an account and an amount, or upload a list");
     let [account, amount, hold, priority, expiry] = texts;
     let expiry = if expiry.is_empty() { expiry } else { ListEntry::format_expiry(parse_time(&expiry)?) };
-    Ok(ListEntry { account, amount, hold, priority: priority.into(), expiry, ..ListEntry::default() }.to_list())
+    let accounts = Vec::from_iter(account.trim_matches(',').split(',').map(str::to_owned));
+    Ok(ListEntry { amount, hold, priority: priority.into(), expiry, ..ListEntry::default() }.to_list(&accounts))
 }
 
 pub fn read_court_account(fields: &Fields) -> Result<Option<AccountId>> {

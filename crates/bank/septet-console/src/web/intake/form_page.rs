@@ -40,6 +40,7 @@ fn describe_kind(kind: OrderKind) -> (&'static str, &'static str) {
         OrderKind::Balances => {
             ("Disclose balances", "Decrypts the balances of held accounts, to find what their holds have caught.")
         }
+        OrderKind::FindPerson => ("Find a person's accounts", "Asks all seven banks for the accounts of one person."),
         OrderKind::Hold => ("Hold amounts", "Stops each listed account from spending an amount."),
         OrderKind::LiftHold => ("Lift holds", "Releases held amounts, wholly or in part."),
         OrderKind::Seize => ("Seize amounts", "Moves held amounts to the court's account."),
@@ -50,8 +51,8 @@ pub fn render_kind_selection(session: &Session) -> Markup {
     let content = html! {
         p.lead { "What does the court order?" }
         .columns {
-            @for kind in [OrderKind::Statement, OrderKind::Reveal, OrderKind::Identify, OrderKind::Freeze,
-                OrderKind::Unfreeze, OrderKind::Hold, OrderKind::LiftHold, OrderKind::Seize, OrderKind::Balances] {
+            @for kind in [OrderKind::FindPerson, OrderKind::Statement, OrderKind::Reveal, OrderKind::Identify,
+                OrderKind::Freeze, OrderKind::Unfreeze, OrderKind::Hold, OrderKind::LiftHold, OrderKind::Seize, OrderKind::Balances] {
                 @let (title, effect) = describe_kind(kind);
                 a.card.tile href={ @if kind == OrderKind::Unfreeze { "/freezes" } @else { "?kind=" (kind) } } {
                     strong { (title) } small { (effect) }
@@ -153,6 +154,18 @@ fn render_period_inputs(fields: &Fields) -> Markup {
     } }
 }
 
+fn render_person_inputs(fields: &Fields) -> Markup {
+    let create_input = |name, label| fields.create_input(name, label).with_required(false).with_autocomplete("off");
+    html! {
+        .columns {
+            (create_input("name", "Name"))
+            (create_input("date_of_birth", "Date of birth").with_hint("Such as 1985-03-04, 04.03.1985 or 4 March 1985."))
+            (create_input("identity_number", "Identity number"))
+        }
+        p.hint { "Enter the name with the date of birth, or the identity number. With all three, an account matches by either." }
+    }
+}
+
 fn render_recipient_inputs(session: &Session, fields: &Fields) -> Markup {
     html! {
         fieldset { legend { "Banks that may read the result" }
@@ -187,6 +200,8 @@ fn render_order_inputs(session: &Session, intake: &Intake) -> Result<Markup> {
                 p { (render_lifted_freeze(session, fields)?) }
                 (render_pending_lifts(session, &freeze)?)
             }
+        } @else if kind == OrderKind::FindPerson {
+            section.card { h2 { "Person" } (render_person_inputs(fields)) }
         } @else if has_rows(kind) {
             @let file_input = render_list_input(intake, "Or upload a CSV, XLSX or JSON list", MAX_LIST_BYTES);
             section.card { h2 { "Amount" } (render_row_inputs(fields, kind, &session.console.genesis.currency, file_input)) }

@@ -119,7 +119,7 @@ async fn start_intake(Extension(store): Store, session: Session) -> Result<Respo
             intake.fields.set_text("hold", parameters.get_text("hold"));
         }
         Ok(OrderKind::Freeze | OrderKind::Balances | OrderKind::Hold | OrderKind::LiftHold | OrderKind::Seize) => {}
-        Ok(OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement) => {
+        Ok(OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement | OrderKind::FindPerson) => {
             intake.fields.set_text("recipient", session.console.bank)
         }
     }
@@ -136,8 +136,13 @@ async fn start_follow_up(
     let mut intake = Intake { form_id: generate_id(), ..Intake::default() };
     intake.fields.set_text("kind", fields.get_text("kind"));
     copy_case(&session, &mut intake, order_id)?;
-    let accounts = super::results::selection::read_selected_accounts(&session, order_id, &fields)?;
-    if accounts.len() > MAX_PASTED_ACCOUNTS {
+    let accounts = match session.console.queue.get_order(&session.officer, order_id)?.order.kind {
+        OrderKind::FindPerson => super::results::person::read_selected_accounts(&session, order_id, &fields)?,
+        _ => super::results::selection::read_selected_accounts(&session, order_id, &fields)?,
+    };
+    if intake.get_kind()? == OrderKind::Hold {
+        intake.fields.set_text("account", Vec::from_iter(accounts.iter().map(AccountId::to_string)).join(", "));
+    } else if accounts.len() > MAX_PASTED_ACCOUNTS {
         let name = format!("{} accounts of the result", accounts.len());
         intake.targets_file = Some(UploadedFile { name, bytes: format_accounts(accounts).into() });
     } else {

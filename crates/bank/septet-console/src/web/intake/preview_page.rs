@@ -72,7 +72,7 @@ fn render_valid_rows(intake: &Intake, preview: &OrderPreview) -> Markup {
 }
 
 fn render_proposal(session: &Session, intake: &Intake, proposal: &Proposal) -> Result<Markup> {
-    let Proposal { order, details } = proposal;
+    let Proposal { order, details, person } = proposal;
     Ok(html! {
         dl.card.details {
             dt { "Case" } dd { (order.case.case_number) " · " (order.case.court) }
@@ -87,6 +87,7 @@ fn render_proposal(session: &Session, intake: &Intake, proposal: &Proposal) -> R
             @if order.get_kind() == OrderKind::Unfreeze {
                 dt { "Freeze to lift" } dd { (render_lifted_freeze(session, &intake.fields)?) }
             }
+            @if let Some(salted) = person { dt { "Person" } dd { (salted.person) } }
             @if let Some(period) = crate::model::Period::from_order(order) { dt { "Period" } dd { (period) } }
             @if let Some(recipients) = order.get_recipients() {
                 dt { "Result for" } dd { (render_recipients(&session.console, recipients, None)) }
@@ -169,7 +170,7 @@ pub async fn show_preview(
         @if preview.unregistered_count > 0 { p.notice.warning {
             "The freeze includes " (format_count(preview.unregistered_count, "account")) " that no bank has registered."
         } }
-        @if kind != OrderKind::Unfreeze { dl.statistics {
+        @if !matches!(kind, OrderKind::Unfreeze | OrderKind::FindPerson) { dl.statistics {
             (render_statistic(&format!("Valid {}s", get_target_noun(kind)), group_digits(preview.target_count)))
             @for (label, rows) in list_reports(preview) {
                 (render_statistic(&format!("{label} rows"), group_digits(rows.len())))

@@ -9,7 +9,7 @@ use crate::{
     ErrorCode, Result,
     error::require,
     http::check_upload_size,
-    model::{BatchRequest, OrderRequest, Period, has_rows},
+    model::{BatchRequest, OrderRequest, Period, Person, has_rows},
     time::parse_time,
     web::{
         form::to_field_error,
@@ -58,6 +58,9 @@ fn parse_court_key(text: &str) -> Result<Option<ResultPublicKey>> {
 
 fn read_targets(intake: &Intake) -> Result<Vec<u8>> {
     let fields = &intake.fields;
+    if intake.get_kind()? == OrderKind::FindPerson {
+        return Ok(Vec::new());
+    }
     if has_rows(intake.get_kind()?) {
         return read_list(fields, intake.targets_file.as_ref().map(|file| &*file.bytes));
     }
@@ -102,6 +105,11 @@ pub fn build_request(intake: &Intake) -> Result<OrderRequest> {
         period: (intake.get_kind()? == OrderKind::Statement)
             .then(|| Period::from_days(fields.get_text("first_day"), fields.get_text("last_day")))
             .transpose()?,
+        person: (intake.get_kind()? == OrderKind::FindPerson).then(|| Person {
+            name: fields.get_text("name").into(),
+            date_of_birth: fields.get_text("date_of_birth").into(),
+            identity_number: fields.get_text("identity_number").into(),
+        }),
         recipient_banks: fields.parse_all("recipient")?,
         court_key: parse_court_key(fields.get_text("court_key"))?,
         is_urgent: fields.is_checked("is_urgent"),

@@ -99,6 +99,7 @@ pub async fn show_selection(session: Session) -> Result<Markup> {
                     td {
                         (describe_scope(order.kind, order.target_count))
                         small { "From " (session.console.banks.get_bank_name(order.proposer)) }
+                        @if let Some(person) = &order.person { small { (person) } }
                         @if let Some(period) = order.period { small { "Period: " (period) } }
                         (render_excluded_rows(&order))
                         (warnings)

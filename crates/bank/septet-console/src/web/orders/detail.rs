@@ -61,6 +61,9 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
             "Five banks have approved. An urgent hold takes effect within seconds, and a routine one within ten minutes.".into()
         }
         (OrderStatus::Approved, _) => "Five banks have approved. The order is being entered in the ledger.".into(),
+        (OrderStatus::Collecting, OrderKind::FindPerson) => {
+            "The order is in the ledger. The result needs the answers of at least five banks.".into()
+        }
         (OrderStatus::Collecting, _) => {
             "The order is in the ledger. Decryption needs valid shares from five banks.".into()
         }
@@ -75,13 +78,15 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
         (OrderStatus::Committed, OrderKind::Unfreeze) => {
             format!("The freeze was lifted at {time}. Accounts that another freeze covers stay frozen.")
         }
-(OrderStatus::Committed, OrderKind::Balances | OrderKind::Hold | OrderKind::LiftHold | OrderKind::Seize) => describe_effect(order),
-(OrderStatus::Committed, OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement) => {
-            if session.console.banks.is_recipient(order) {
-                "Every row has been decrypted and verified.".into()
-            } else {
-                "The order is in the ledger. This bank is not a recipient of its result.".into()
-            }
+        (OrderStatus::Committed, OrderKind::Balances | OrderKind::Hold | OrderKind::LiftHold | OrderKind::Seize) => {
+            describe_effect(order)
+        }
+        (OrderStatus::Committed, _) if !session.console.banks.is_recipient(order) => {
+            "The order is in the ledger. This bank is not a recipient of its result.".into()
+        }
+        (OrderStatus::Committed, OrderKind::FindPerson) => "The result has the verified answers, and names any bank without one.".into(),
+        (OrderStatus::Committed, OrderKind::Reveal | OrderKind::Identify | OrderKind::Statement) => {
+            "Every row has been decrypted and verified.".into()
         }
         (OrderStatus::Rejected, _) => format!(
             "{} have rejected the order. A bank can replace its rejection with an approval until {}, and the order \
@@ -122,7 +127,11 @@ pub fn render_blames(detail: &OrderDetail) -> Markup {
 
 fn render_outcome_links(session: &Session, OrderDetail { order, progress, .. }: &OrderDetail) -> Markup {
     let can_view_result = session.officer.has_permission(Permission::ViewResults);
-    let result_page = if order.kind == OrderKind::Statement { "statement" } else { "result" };
+    let result_page = match order.kind {
+        OrderKind::Statement => "statement",
+        OrderKind::FindPerson => "accounts",
+        _ => "result",
+    };
     let has_court_key = order.get_court_key().is_some();
     html! {
         .actions {
@@ -161,7 +170,7 @@ fn render_status_card(session: &Session, detail: &OrderDetail) -> Markup {
             } @else {
                 p.status { (render_status(session, order)) span { (describe_status(session, order)) } }
             }
-            @if order.status == OrderStatus::Collecting && order.kind != OrderKind::Statement { p {
+            @if order.status == OrderStatus::Collecting && matches!(order.kind, OrderKind::Reveal | OrderKind::Identify) { p {
                 progress value=(row_count) max=(order.target_count) aria-label="Decrypted rows" {}
                 (group_digits(row_count)) " of " (format_count(order.target_count, "row")) " decrypted"
             } }
@@ -179,7 +188,8 @@ fn render_status_card(session: &Session, detail: &OrderDetail) -> Markup {
 
 pub fn render_banks(session: &Session, detail: &OrderDetail) -> Markup {
     let order = &detail.order;
-    let headings = &["Bank", "Decision", "Decryption shares"][..2 + usize::from(detail.progress.is_some())];
+    let headings = &["Bank", "Decision", "Decryption shares"]
+        [..2 + usize::from(detail.banks.iter().any(|bank| bank.shares.is_some()))];
     let render_bank = |bank: &BankParticipation| {
         html! {
             th scope="row" { (bank.name) @if bank.bank == session.console.bank { small { "This bank" } } }
@@ -233,6 +243,9 @@ pub fn render_particulars(session: &Session, order: &OrderRecord) -> Markup {
                     }
                     code { (freeze_id) }
                 }
+            } @else if order.kind == OrderKind::FindPerson {
+                dt { "Person" }
+                dd { @if let Some(person) = &order.person { (person) } @else { "Not received from the other banks yet" } }
             } @else {
                 dt { "Targets" }
                 dd {

@@ -22,6 +22,7 @@ pub fn get_target_noun(kind: OrderKind) -> &'static str {
         OrderKind::LiftHold => "hold",
         OrderKind::Unfreeze => "freeze",
         OrderKind::Reveal => "payment",
+        OrderKind::FindPerson => "person",
     }
 }
 
@@ -37,6 +38,7 @@ pub fn describe_scope(kind: OrderKind, target_count: usize) -> String {
         OrderKind::Hold => "Hold",
         OrderKind::LiftHold => "Lift",
         OrderKind::Seize => "Seize",
+        OrderKind::FindPerson => "Find the accounts of",
     };
     format!("{verb} {}", format_count(target_count, get_target_noun(kind)))
 }
@@ -108,6 +110,7 @@ pub fn render_status(session: &Session, order: &OrderRecord) -> Markup {
             (None, None) => ("error", "Invalid targets"),
         },
         OrderStatus::Approved => ("information", "Committing"),
+        OrderStatus::Collecting if order.kind == OrderKind::FindPerson => ("information", "Searching"),
         OrderStatus::Collecting => ("information", "Decrypting"),
         OrderStatus::Committed if order.refused_row_count == order.target_count => ("error", "Not applied"),
         OrderStatus::Committed if has_rows(order.kind) && count_omitted_rows(order) > 0 => {

@@ -1,6 +1,7 @@
 //! The pages of an order's result.
 
 mod flow_diagram;
+pub(super) mod person;
 pub(super) mod report;
 pub(super) mod selection;
 mod statement;
@@ -33,6 +34,8 @@ pub(super) fn create_routes() -> Routes {
     Routes::new()
         .route("/orders/{order_id}/result", get(show_rows))
         .route("/orders/{order_id}/statement", get(statement::show_statement))
+        .route("/orders/{order_id}/accounts", get(person::show_accounts))
+        .route("/orders/{order_id}/ask-again", post(person::request_missing_answers))
         .route("/orders/{order_id}/totals", get(show_totals))
         .route("/orders/{order_id}/flows", get(show_flows))
         .route("/orders/{order_id}/selection", post(selection::update_selection))

@@ -57,6 +57,9 @@ fn render_result(session: &Session, order: &OrderRecord, query: &PageQuery) -> R
     if order.kind == OrderKind::Statement {
         return super::statement::render_report_section(session, order, query);
     }
+    if order.kind == OrderKind::FindPerson {
+        return super::person::render_report_section(session, order);
+    }
     let result = session.console.results.view_result(&session.officer, order.order_id, "view_report", query)?;
     let table = ResultTable { console: &session.console, account_style: AccountStyle::Complete };
     let (rows, totals) = (query.select_page(&result.rows), result.get_totals());
@@ -161,7 +164,7 @@ pub async fn show_report(session: Session, Path(order_id): Path<OrderId>) -> Res
                     (render_report(&session, order, &query).await?)
                 } @else if let Some(lifted_accounts) = lifted_accounts {
                     (lifted_accounts)
-                } @else {
+                } @else if order.kind != OrderKind::FindPerson {
                     @let targets = console.queue.list_targets(&session.officer, order_id, &query)?;
                     (render_excerpt("Targets", &["Target"], &targets.items, targets.total_count, |label| html! {
                         td { (render_target(label)) }

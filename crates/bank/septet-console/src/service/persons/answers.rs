@@ -1,0 +1,91 @@
+//! Decides who gets this bank's answer, and searches its customers.
+
+use septet_crypto::{BankId, OrderId};
+use septet_evidence::{LedgerSource as _, PrivateLedger, fetch_entries, has_successor_since, person::seal_answer};
+use septet_ledger::{
+    LedgerEntry, OrderAction, Recipients,
+    view::{FindRegistrations, GetOrder, MAX_QUERY_ITEMS},
+};
+use septet_messages::{
+    console::ConsoleResponse,
+    person::{MAX_ANSWER_ACCOUNTS, PersonAnswer, SignedAnswer},
+};
+
+use super::Persons;
+use crate::{Result, error::require, matching::to_identity, service::to_ledger_error};
+
+impl Persons {
+    /// Returns the answer to `order_id` if the order is committed and `caller` is one of its recipient banks.
+    pub async fn answer_bank(&self, order_id: OrderId, caller: BankId) -> Result<ConsoleResponse> {
+        let is_recipient = |(recipients, entry): &(Recipients, LedgerEntry)| {
+            recipients.banks.contains(&caller)
+                && !has_successor_since(&self.directory.committees, caller, entry.time_ms)
+        };
+        let Some((_, entry)) = self.find_commit(order_id).await?.filter(is_recipient) else {
+            return Ok(ConsoleResponse::NotFound);
+        };
+        let signed = self.create_answer(order_id, &entry, &format!("bank {caller}")).await?;
+        Ok(ConsoleResponse::Person(Box::new(signed)))
+    }
+
+    /// Returns the answer to `order_id` under its court key, if the order is committed and names one.
+    pub async fn answer_court(&self, order_id: OrderId, caller: BankId) -> Result<ConsoleResponse> {
+        let Some((Recipients { court_key: Some(court_key), .. }, entry)) = self.find_commit(order_id).await? else {
+            return Ok(ConsoleResponse::NotFound);
+        };
+        let signed = self.create_answer(order_id, &entry, &format!("the court, through bank {caller}")).await?;
+        Ok(ConsoleResponse::SealedPerson(seal_answer(&signed, &court_key)))
+    }
+
+    /// Returns the recipients and the entry of `order_id`, if this bank's own ledger has it as a search for a person.
+    async fn find_commit(&self, order_id: OrderId) -> Result<Option<(Recipients, LedgerEntry)>> {
+        let Some(commit) = self.ledger.query_ledger(GetOrder(order_id)).await? else { return Ok(None) };
+        let OrderAction::FindPerson { recipients, .. } = commit.order.content.action else { return Ok(None) };
+        Ok(Some((recipients, commit.certificate.entry)))
+    }
+
+    /// Signs the matches that were registered before `order_entry`, and logs that `recipient` gets them.
+    async fn create_answer(
+        &self,
+        order_id: OrderId,
+        order_entry: &LedgerEntry,
+        recipient: &str,
+    ) -> Result<SignedAnswer> {
+        // Until then a restored database lacks accounts, and does not know it.
+        require!(self.reconciliation.initialized(), Unavailable, "the console has not reconciled with the ledger");
+        let person = self.load_person(order_id)?.person;
+        // An identity that is entered again between the two reads is then counted or found.
+        let unsearched_count = self.customers.count_unidentified_accounts()?;
+        let candidates = self.customers.load_person_accounts(&to_identity(&person))?;
+        // A validator that asked another bank for these entries would disclose the matches.
+        let (ledger, mut matches) = (PrivateLedger(self.ledger.get_validator()), Vec::new());
+        for page in candidates.chunks(MAX_QUERY_ITEMS) {
+            let query = FindRegistrations(page.iter().map(|account| account.account_id).collect());
+            for (account, registration) in page.iter().zip(ledger.query(query).await.map_err(to_ledger_error)?) {
+                let sequence =
+                    registration.map(|(sequence, _)| sequence).filter(|&sequence| sequence < order_entry.sequence);
+                matches.extend(sequence.map(|sequence| (sequence, (account.account_id, account.identity.clone()))));
+            }
+        }
+        matches.sort_by_key(|(sequence, _)| *sequence);
+        let omitted_count = matches.len().saturating_sub(MAX_ANSWER_ACCOUNTS) as u32;
+        let (sequences, accounts) = matches.into_iter().take(MAX_ANSWER_ACCOUNTS).unzip();
+        let registrations = fetch_entries(&ledger, sequences).await.map_err(to_ledger_error)?;
+        let answer = PersonAnswer { accounts, omitted_count, unsearched_count };
+        let digest = answer.compute_digest(order_id, self.bank);
+        self.storage.records.write(|connection| {
+            let sql = "INSERT OR IGNORE INTO logged_answers VALUES (?, ?)";
+            if connection.prepare_cached(sql)?.execute((digest.to_string(), recipient))? > 0 {
+                let writer = self.audit_log.get_audit_writer();
+                writer.log_console_action(
+                    connection,
+                    "answer_person_search",
+                    order_id,
+                    format_args!("to {recipient}"),
+                )?;
+            }
+            Ok(())
+        })?;
+        Ok(SignedAnswer { answer, signature: self.console_key.sign(&digest), registrations })
+    }
+}

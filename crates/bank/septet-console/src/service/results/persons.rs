@@ -1,0 +1,139 @@
+//! The results of searches for a person. The console stores the bundle under its storage key.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use septet_crypto::{BANK_COUNT, BankId, OrderId, QUORUM};
+use septet_escrow::ResultPublicKey;
+use septet_evidence::person::{PersonBundle, SealedPersonBundle};
+use septet_ledger::OrderKind;
+use tokio::task::block_in_place;
+
+use super::{ROWS_EXTENSION, Results, check_collected};
+use crate::{
+    Result,
+    error::require,
+    matching::{derive_identity_key, has_same_name_and_birth, has_same_number, to_identity},
+    model::{AnswerStatus, CollectionProgress, FoundAccount, OrderRecord, PersonResult, SearchOutcome, ShareStatus},
+    service::Officer,
+    time::get_time_ms,
+};
+
+/// Groups the accounts by holder, and compares each holder with the order's person.
+fn summarize_bundle(bundle: &PersonBundle) -> PersonResult {
+    let person = to_identity(&bundle.person.person);
+    let (mut holder_numbers, mut accounts) = (BTreeMap::new(), Vec::new());
+    for (home_bank, account, identity) in bundle.list_accounts() {
+        let (holder, next_number) = (
+            (derive_identity_key(&identity.identity_number), identity.date_of_birth.clone()),
+            holder_numbers.len() + 1,
+        );
+        accounts.push(FoundAccount {
+            account,
+            home_bank,
+            holder_number: *holder_numbers.entry(holder).or_insert(next_number),
+            matches_identity_number: has_same_number(&identity, &person),
+            matches_name_and_birth: has_same_name_and_birth(&identity, &person),
+            identity,
+        });
+    }
+    accounts.sort_by_key(|account| account.holder_number);
+    let classify_answer = |bank| match bundle.answers.get(&bank) {
+        None => AnswerStatus::NoAnswer,
+        Some(signed) if signed.answer.accounts.is_empty() => AnswerStatus::NoMatch,
+        Some(_) => AnswerStatus::Match,
+    };
+    PersonResult {
+        person: bundle.person.person.clone(),
+        outcome: match holder_numbers.len() {
+            0 => SearchOutcome::NoMatch,
+            1 => SearchOutcome::OnePerson,
+            _ => SearchOutcome::SeveralPersons,
+        },
+        accounts,
+        answers: BankId::ALL.map(classify_answer).into(),
+        gaps: bundle.list_gaps(),
+    }
+}
+
+impl Results {
+    fn check_answer_count(&self, silent_banks: &[BankId]) -> Result<()> {
+        require!(
+            BANK_COUNT - silent_banks.len() >= QUORUM,
+            Unavailable,
+            "the result needs the answers of {QUORUM} banks, and the consoles of these banks do not answer: {}",
+            self.banks.format_bank_names(silent_banks)
+        );
+        Ok(())
+    }
+
+    pub(super) async fn collect_person(&self, order_id: OrderId) -> Result<()> {
+        let mut bundle = self.persons.create_bundle(order_id).await?;
+        let order = bundle.verify_order(&self.directory.committees)?;
+        bundle.answers = self.persons.request_answers(&order, &BankId::ALL).await;
+        self.check_answer_count(&bundle.list_silent_banks())?;
+        self.store_person_bundle(order_id, &bundle)
+    }
+
+    fn store_person_bundle(&self, order_id: OrderId, bundle: &PersonBundle) -> Result<()> {
+        let progress = CollectionProgress {
+            row_count: bundle.list_accounts().count(),
+            decrypted_ms: Some(get_time_ms()),
+            shares: [ShareStatus::Missing; BANK_COUNT],
+            failure: None,
+        };
+        self.store_result(order_id, bundle, &progress)
+    }
+
+    /// Returns the stored bundle. If a restart of the ledger has made it invalid, it is collected again.
+    pub(super) fn load_person_bundle(self: &Arc<Self>, order: &OrderRecord) -> Result<PersonBundle> {
+        require!(order.kind == OrderKind::FindPerson, NotFound, "an order of kind {} names no person", order.kind);
+        check_collected(order)?;
+        let mut bundle: PersonBundle = self.read_result_file(order.order_id, ROWS_EXTENSION)?;
+        bundle.changes = self.directory.committees.get_links().to_vec();
+        match block_in_place(|| bundle.verify(&self.directory.committees)) {
+            Ok(_) => Ok(bundle),
+            Err(error) => self.collect_damaged_result(order.order_id, &error),
+        }
+    }
+
+    /// Returns the result of a search for a person, and logs `action`.
+    pub fn view_person(self: &Arc<Self>, officer: &Officer, order_id: OrderId, action: &str) -> Result<PersonResult> {
+        let bundle = self.load_person_bundle(&self.check_result_access(officer, order_id)?)?;
+        self.audit_log.log_view(officer, action, order_id, "")?;
+        Ok(summarize_bundle(&bundle))
+    }
+
+    /// Asks the banks without an answer again, and returns the result with any that they give.
+    pub async fn request_missing_answers(
+        self: &Arc<Self>,
+        officer: &Officer,
+        order_id: OrderId,
+    ) -> Result<PersonResult> {
+        let record = self.check_result_access(officer, order_id)?;
+        let bundle = self.load_person_bundle(&record)?;
+        self.audit_log.log_export(officer, "request_answers", order_id, "")?;
+        let order = bundle.verify_order(&self.directory.committees)?;
+        let mut answers = self.persons.request_answers(&order, &bundle.list_silent_banks()).await;
+        let _guard = block_in_place(|| self.answers_lock.lock());
+        // Another officer's request may have stored answers meanwhile, and a stored answer never changes.
+        let mut bundle = self.load_person_bundle(&record)?;
+        answers.append(&mut bundle.answers);
+        bundle.answers = answers;
+        self.store_person_bundle(order_id, &bundle)?;
+        Ok(summarize_bundle(&bundle))
+    }
+
+    /// Returns the sealed bundle for `court_key`, and the banks that have not answered.
+    pub(super) async fn collect_court_person(
+        &self,
+        order_id: OrderId,
+        court_key: &ResultPublicKey,
+    ) -> Result<(Vec<u8>, Vec<BankId>)> {
+        let bundle = self.persons.create_bundle(order_id).await?;
+        let answers = self.persons.request_sealed_answers(order_id).await;
+        let silent_banks = Vec::from_iter(BankId::ALL.into_iter().filter(|bank| !answers.contains_key(bank)));
+        self.check_answer_count(&silent_banks)?;
+        let sealed = SealedPersonBundle { bundle: court_key.seal_record(&bundle, &mut rand::rng()), answers };
+        Ok((sealed.to_bytes(), silent_banks))
+    }
+}

@@ -1,0 +1,34 @@
+# The search for a person
+
+## Problem
+
+Courts name people, and every order took account ids or payment references. An officer could search only her own bank's customers.
+
+## Options
+
+These were compared by argument. Only the last was built, and nothing was measured.
+
+| Option | Why it was or was not chosen |
+|---|---|
+| Decrypt every identity record, and search the plaintext | It needs no trust in the home bank, but discloses all customers for one order |
+| Put a threshold-keyed tag of the identity number in each registration | It finds no earlier account, and no name in another spelling. A faulty bank would register a false tag, so the trust is the same |
+| Each home bank searches its own records under a committed order | Chosen. It reuses the console's matching, and needs no new cryptography. A bank can omit its own customers, and the result says so |
+
+## Decisions
+
+- **The ledger has a salted commitment.** Names and dates of birth have few bits, so a plain hash could be guessed. A random salt would make a repeated
+  request a second order, because the console recognizes repetitions by the action. The salt is therefore a keyed hash of the document's hash and the person.
+- **The opening follows the proposal's details** and is present exactly for this kind, so the stored proposals of 0.3.0 keep their bytes and signatures.
+- **Execution only records the order.** It shares the arms of the other disclosures, and the existing rule gives every new kind version 4, so versions 1 to 3 refuse it.
+- **An answer covers only accounts that were registered before the order.** Otherwise a recipient could ask again for years, and watch the person without a new order.
+- **The answering bank attaches the registrations' proofs.** A bank that collects for a court cannot read the accounts, so it could not fetch them. One function then checks
+  an answer for a bank, a court and an offline verifier. Sealed answers are padded, because their size would count the matches.
+- **A result needs five answers, and late ones are added on request.** Waiting for seven would let one bank block every search. Retrying in the background
+  would leave a job for each order while a faulty bank stays silent, and would change a result after its report was printed.
+- **An answer that does not match the person is shown as such, and not refused.** Two releases could match differently, and an honest bank's accounts would then be lost.
+- **An ambiguous date of birth is refused.** A search field tries both readings of `04/03/1985`. An order that did so would disclose people whom the court has not named.
+
+## Not solved
+
+Words match by their start, as in every search, so `Ann Berg` also finds `Anna Berger` with the same date of birth. The reviewers see the text, and the result shows such people separately.
+The time that a bank takes to answer is not padded.
