@@ -108,8 +108,8 @@ class EpisodeRunner:
                     list(BANKS),
                     self.random.choice([None, None, ["validator"]]) if kind == "kill_all" else ["worker"],
                 )
-                stack.enter_context(self.injector.stop_processes(self.cluster.list_processes(honest_banks, roles)))
                 stack.enter_context(self.injector.record_fault(f"kill_all {roles or ''}", banks))
+                stack.enter_context(self.injector.stop_processes(self.cluster.list_processes(honest_banks, roles)))
             elif kind == "power_loss":
                 banks = self.random.sample(honest_banks, self.random.choice([1, 2, 4, *[len(honest_banks)] * 3]))
                 for _ in range(self.random.choice([0, 0, 1, 2])):
