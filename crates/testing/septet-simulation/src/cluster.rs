@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use rand::RngExt as _;
 use septet_crypto::{BANK_COUNT, BankId};
 use septet_fixtures::derive_link_key;
-use septet_ledger::{CommitteeChain, Genesis, Height, Role};
+use septet_ledger::{CommitteeChain, CommitteeEpoch, Genesis, Height, Role};
 use septet_link::run_with_timeout;
 use septet_messages::{
     committees::wait_for_change,
@@ -270,6 +270,11 @@ impl Cluster {
             .max_by_key(|chain| chain.get_links().len())
             .expect("there are seven banks")
             .clone()
+    }
+
+    /// Returns the newest committee epoch that `bank` knows.
+    pub(crate) fn get_committee_epoch(&self, bank: BankId) -> CommitteeEpoch {
+        self.committees.lock()[bank.to_index()].get_newest().get_epoch()
     }
 
     /// Makes `bank` lose the links of its committee chain, from its next start on.

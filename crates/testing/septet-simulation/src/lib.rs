@@ -7,6 +7,7 @@ mod batches;
 mod checks;
 mod clients;
 mod cluster;
+mod committees;
 mod environment;
 mod genesis;
 mod holds;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use septet_crypto::BankId;
-use septet_ledger::{CertificateError, CommitteeEpoch, Height};
+use septet_ledger::{CertificateError, Height};
 use septet_messages::validator::RestartEpoch;
 use septet_validator as validator;
 
@@ -17,8 +17,8 @@ impl Cluster {
         let last_epoch = self.get_committees().list_restarts().next_back().map_or(0, |restart| restart.restart_epoch);
         for bank in BankId::ALL {
             self.take_exit_error(ProcessId::Validator(bank));
-            validator::seal_log(self.create_operator_context(bank), CommitteeEpoch(0), RestartEpoch(last_epoch + 1))
-                .await?;
+            let context = self.create_operator_context(bank);
+            validator::seal_log(context, self.get_committee_epoch(bank), RestartEpoch(last_epoch + 1)).await?;
         }
         Ok(())
     }

@@ -1,6 +1,6 @@
 //! Random faults under random load.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{cell::Cell, collections::BTreeSet, convert::Infallible, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context as _, Result};
 use commonware_runtime::{Clock as _, Supervisor as _, deterministic};
@@ -9,6 +9,7 @@ use rand::{
     seq::{IndexedRandom as _, SliceRandom as _},
 };
 use septet_crypto::{BANK_COUNT, BankId, MAX_FAULTY_BANKS, QUORUM};
+use septet_ledger::CommitteeEpoch;
 
 use crate::{
     Clients, Cluster, CrashKind, DiskImages, InitialState, ProcessId, RunSummary, run_simulation, shards::ShardFaults,
@@ -23,6 +24,10 @@ const GENESIS_SEED_INTERVAL: u64 = 16;
 const RESTART_SEED_INTERVAL: u64 = 2;
 /// One seed in this many has no shard machines. In the others, each bank has its own number of them.
 const UNSHARDED_SEED_INTERVAL: u64 = 3;
+/// Seeds with these remainders modulo 5 also have holds, seizures, burns and lifts.
+const SEIZURE_SEED_REMAINDERS: Range<u64> = 0..3;
+/// Seeds with these remainders modulo 7 also change the committee.
+const COMMITTEE_SEED_REMAINDERS: Range<u64> = 0..3;
 /// Longer than validators keep blocks, so that a bank that was absent needs state transfer.
 const IDLE_DURATION: Duration = Duration::from_secs(100);
 
@@ -43,6 +48,8 @@ pub fn run_random_scenario(seed: u64) -> Result<RunSummary> {
             recovering_banks: BTreeSet::new(),
             backup: DiskImages::default(),
             shard_faults,
+            seizure_count: SEIZURE_SEED_REMAINDERS.contains(&(seed % 5)).then(Cell::default),
+            requested_epoch: COMMITTEE_SEED_REMAINDERS.contains(&(seed % 7)).then(CommitteeEpoch::default),
         };
         for _ in 0..STEP_COUNT {
             scenario.run_step().await?;
@@ -93,6 +100,10 @@ struct Scenario<'a> {
     recovering_banks: BTreeSet<BankId>,
     backup: DiskImages,
     shard_faults: Option<ShardFaults>,
+    /// The number of seizures that have started, or `None` if the seed has none.
+    seizure_count: Option<Cell<usize>>,
+    /// The epoch that the last change of the committee starts, or `None` if the seed has no changes.
+    requested_epoch: Option<CommitteeEpoch>,
 }
 
 impl Scenario<'_> {
@@ -130,6 +141,7 @@ impl Scenario<'_> {
         let step = self.draw_step();
         tracing::info!(time = ?self.cluster.context.current(), ?step, "applying a step");
         self.apply_step(&step).await.with_context(|| format!("step {step:?} failed"))?;
+        self.draw_committee_change();
         let duration = draw_duration(&mut self.rng, 20.0, 5_000.0);
         self.shard_faults.iter_mut().for_each(|faults| faults.start_faults(self.cluster));
         septet_link::run_with_timeout(&self.cluster.context, duration, self.generate_load()).await;
@@ -143,6 +155,17 @@ impl Scenario<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Starts a change of the committee in one step of four, unless the previous one is pending.
+    fn draw_committee_change(&mut self) {
+        if let Some(epoch) = &mut self.requested_epoch
+            && *epoch == self.cluster.get_committees().get_newest().get_epoch()
+            && self.rng.random_ratio(1, 4)
+        {
+            epoch.0 += 1;
+            self.clients.start_committee_change();
+        }
     }
 
     async fn apply_step(&mut self, step: &Step) -> Result<()> {
@@ -268,6 +291,10 @@ impl Scenario<'_> {
                 1..3 => self.clients.start_payments(2),
                 index @ 3..8 => self.clients.start_conflict(crate::Conflict::ALL[index - 3]),
                 8..10 => self.clients.start_late_double_spend(),
+                10 if let Some(count) = &self.seizure_count => {
+                    // Only the first hold is routine, because a second one would wait for the hold interval.
+                    self.clients.start_seizure(count.replace(count.get() + 1) > 0);
+                }
                 _ => self.clients.start_payments(1),
             }
             self.cluster.context.sleep(draw_duration(&mut rng, 2.0, 4_000.0)).await;

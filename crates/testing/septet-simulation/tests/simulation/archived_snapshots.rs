@@ -17,18 +17,14 @@ use commonware_runtime::Clock as _;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use septet_crypto::BankId;
-use septet_ledger::{Height, view::QueryResult};
+use septet_ledger::{CommitteeEpoch, Height, view::QueryResult};
 use septet_messages::validator::Response;
 use septet_simulation::{Clients, Cluster, CrashKind, DiskImages};
 use septet_store::{ArchiveOptions, Archiver, ObjectStorage};
 use septet_validator::{ArchiveSettings, Hooks};
 
 use crate::{
-    BANKS,
-    committees::{rename_bank, wait_for_epoch},
-    restart_roots::erase_and_seal_logs,
-    run_scenario, run_seeds, settle_payments,
-    snapshots::MIN_TRANSFER_LAG,
+    BANKS, restart_roots::erase_and_seal_logs, run_scenario, run_seeds, settle_payments, snapshots::MIN_TRANSFER_LAG,
 };
 
 #[derive(Default)]
@@ -178,8 +174,8 @@ async fn adopt_segments(cluster: &Arc<Cluster>, clients: &Arc<Clients>, seed: u6
     cluster.wait_for("an adoption", async || is_refilling().then_some(())).await?;
     if seed >= 2 {
         let start_count = cluster.count_validator_starts(BANKS[0]);
-        rename_bank(cluster, clients, BANKS[1]).await;
-        wait_for_epoch(cluster, 1).await?;
+        clients.rename_bank(BANKS[1]).await;
+        cluster.wait_for_epoch(CommitteeEpoch(1)).await?;
         cluster.context.sleep(Duration::from_millis(300)).await;
         assert_eq!(cluster.count_validator_starts(BANKS[0]), start_count);
     }

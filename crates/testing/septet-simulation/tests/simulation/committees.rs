@@ -4,38 +4,17 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::Result;
 use commonware_runtime::Clock as _;
-use septet_crypto::BankId;
-use septet_fixtures::add_approvals;
-use septet_ledger::{MemberReplacement, NewKeys, Operation, Resolution, ResolutionAction};
+use septet_ledger::CommitteeEpoch;
 use septet_simulation::{Clients, Cluster, CrashKind};
 
 use crate::{BANKS, assert_within, run_scenario, run_seeds, settle_payments};
-
-pub async fn rename_bank(cluster: &Cluster, clients: &Clients, bank: BankId) {
-    let committee = cluster.get_committees().get_newest().clone();
-    let replacement = MemberReplacement {
-        name: Some(format!("Bank after epoch {}", committee.get_epoch())),
-        ..MemberReplacement::new(bank, committee.get_bank(bank).first_epoch, NewKeys::default())
-    };
-    let resolution = Resolution {
-        ledger_id: committee.get_ledger_id(),
-        approval_deadline_ms: u64::MAX,
-        action: ResolutionAction::ReplaceMember(replacement.into()),
-    };
-    clients.commit_operation(Operation::Resolution(add_approvals(resolution))).await;
-}
-
-pub async fn wait_for_epoch(cluster: &Cluster, epoch: u16) -> Result<()> {
-    let has_epoch = async || (cluster.get_committees().get_newest().get_epoch().0 == epoch).then_some(());
-    cluster.wait_for("the change of the committee", has_epoch).await
-}
 
 #[test]
 fn restarts_only_the_changed_validator() {
     run_scenario(0, async |cluster, clients| {
         let start_counts = BANKS.map(|bank| cluster.count_validator_starts(bank));
-        rename_bank(cluster, clients, BANKS[0]).await;
-        wait_for_epoch(cluster, 1).await?;
+        clients.rename_bank(BANKS[0]).await;
+        cluster.wait_for_epoch(CommitteeEpoch(1)).await?;
         assert_within("a payment after a change", clients.settle_payment().await?, 1_000);
         cluster.wait_until_ready(&BANKS).await?;
         for (bank, start_count) in BANKS.into_iter().zip(start_counts) {
@@ -60,8 +39,8 @@ async fn change_committees_under_faults(cluster: &Arc<Cluster>, clients: &Arc<Cl
         let absent_banks = Vec::from_iter(step.is_multiple_of(2).then(|| select_bank(3)));
         cluster.crash_banks(&absent_banks, CrashKind::Kill);
         clients.start_payments(10);
-        rename_bank(cluster, clients, select_bank(0)).await;
-        wait_for_epoch(cluster, epoch).await?;
+        clients.rename_bank(select_bank(0)).await;
+        cluster.wait_for_epoch(CommitteeEpoch(epoch)).await?;
         cluster.context.sleep(Duration::from_millis(step * 29 % 300)).await;
         let crashed_banks = if step.is_multiple_of(3) { BANKS.to_vec() } else { vec![select_bank(2), select_bank(4)] };
         cluster.crash_banks(&crashed_banks, CrashKind::TornWrites);
