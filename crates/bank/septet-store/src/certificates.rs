@@ -6,7 +6,7 @@ use crate::{
     frame::{encode_frame, read_frame_file},
 };
 use parking_lot::Mutex;
-use septet_ledger::{CertifiedCheckpoint, Height};
+use septet_ledger::{CertifiedCheckpoint, Checkpoint, Height};
 use std::sync::atomic::{AtomicU64, Ordering};
 
 /// Overwritten for each certificate, without a sync.
@@ -102,6 +102,12 @@ impl Certificates {
     pub fn needs_sync(&self) -> bool {
         let due_time_ms = self.get_durable_time_ms() + SYNC_INTERVAL_MS;
         self.newest.lock().1.as_ref().is_some_and(|newest| newest.checkpoint.time_ms >= due_time_ms)
+    }
+
+    /// Makes the newest certificate durable if it covers `checkpoint` and the durable one does not.
+    pub fn sync_if_covering(&self, checkpoint: &Checkpoint) -> Result<()> {
+        let is_covered = self.get_newest().is_some_and(|newest| newest.checkpoint.height >= checkpoint.height);
+        if is_covered && self.get_durable_time_ms() < checkpoint.time_ms { self.sync_newest() } else { Ok(()) }
     }
 
     /// Makes the newest certificate durable.

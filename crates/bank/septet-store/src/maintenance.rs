@@ -11,6 +11,7 @@ use crate::{
 };
 use itertools::Itertools as _;
 use parking_lot::Mutex;
+use septet_ledger::Height;
 use std::{
     ops::RangeInclusive,
     sync::{
@@ -31,6 +32,8 @@ const WRITES_PER_SHARD_PASS: u64 = 4;
 pub(crate) struct Maintenance {
     shared: Arc<SharedState>,
     use_background_threads: bool,
+    /// The snapshot whose overlays are sealed, until a thread starts to write it.
+    pending_snapshot: Option<Snapshot>,
     snapshot_thread: Option<JoinHandle<()>>,
     /// By [`COMPACTION_LEVELS`].
     compaction_threads: [Option<JoinHandle<()>>; COMPACTION_LEVELS.len()],
@@ -51,6 +54,7 @@ impl Maintenance {
         Self {
             shared,
             use_background_threads,
+            pending_snapshot: None,
             snapshot_thread: None,
             compaction_threads: Default::default(),
             writeback_thread: None,
@@ -59,11 +63,13 @@ impl Maintenance {
         }
     }
 
-    pub fn is_writing_snapshot(&self) -> bool {
-        is_running(&self.snapshot_thread)
+    pub fn has_unwritten_snapshot(&self) -> bool {
+        self.pending_snapshot.is_some() || is_running(&self.snapshot_thread)
     }
 
-    pub fn wait_for_snapshot(&mut self) -> Result<()> {
+    /// Returns once the last sealed snapshot is written, whether or not its block is certified.
+    pub fn finish_snapshot(&mut self) -> Result<()> {
+        self.start_snapshot_up_to(Height(u64::MAX));
         join_thread(&mut self.snapshot_thread);
         self.shared.tables.check_failure()
     }
@@ -72,12 +78,19 @@ impl Maintenance {
         join_thread(&mut self.writeback_thread);
     }
 
-    /// Waits for the previous snapshot, seals the overlays, and starts to write them with `snapshot`.
-    pub fn start_snapshot(&mut self, snapshot: Snapshot) -> Result<()> {
-        self.wait_for_snapshot()?;
+    /// Finishes the previous snapshot, and seals the overlays for `snapshot`.
+    pub fn seal_snapshot(&mut self, snapshot: Snapshot) -> Result<()> {
+        self.finish_snapshot()?;
         self.shared.list_indexes().into_iter().for_each(Index::seal_overlay);
-        self.snapshot_thread = self.start_task(|shared| shared.write_snapshot(snapshot));
+        self.pending_snapshot = Some(snapshot);
         Ok(())
+    }
+
+    /// Starts to write the pending snapshot, unless its block is above `max_height`.
+    pub fn start_snapshot_up_to(&mut self, max_height: Height) {
+        if let Some(snapshot) = self.pending_snapshot.take_if(|pending| pending.get_checkpoint().height <= max_height) {
+            self.snapshot_thread = self.start_task(|shared| shared.write_snapshot(snapshot));
+        }
     }
 
     /// Starts one more thread at most, so that it has claimed its runs before the next call looks for work.
@@ -176,6 +189,7 @@ impl SharedState {
         let changes = self.list_indexes().into_iter().map(write_overlay).collect::<Result<_>>()?;
         self.tables.sync_log()?;
         self.sync_arrays(self.tables.list_array_files())?;
+        self.tables.certificates.sync_if_covering(snapshot.get_checkpoint())?;
         self.tables.commit_changes(Some(snapshot), changes)
     }
 

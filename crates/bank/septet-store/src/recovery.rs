@@ -2,7 +2,12 @@
 //!
 //! The manifest's runs hold exactly the keys up to the snapshot, so each block meets the same index as the first time.
 
-use crate::{Store, block_log::LoggedBlock, error::Result, store::BlockSource};
+use crate::{
+    Store,
+    block_log::LoggedBlock,
+    error::Result,
+    store::{BlockSource, Finality},
+};
 use septet_ledger::Height;
 
 /// Replay reads and decodes this many bytes of log while it executes the previous ones.
@@ -24,7 +29,7 @@ impl Store {
             (blocks, offset) = next_batch?;
             // A migration replays the whole log, whose keys do not fit the overlays. Later blocks may not be synced.
             if !blocks.is_empty() && self.get_checkpoint().height <= get_certified_height() {
-                self.start_maintenance()?;
+                self.start_maintenance(Finality::Proven)?;
             }
         }
 
@@ -37,7 +42,7 @@ impl Store {
                 return Err(tables.log.file.report_corruption(log_size, cause));
             }
             tracing::warn!(%height, %certified_height, "the block log ends below its certificate, as in a copy of a running store; the later blocks must come from other banks");
-            self.wait_for_writeback();
+            self.wait_for_certificate_writers()?;
             tables.certificates.discard_above(height)?;
         }
         let certified_height = get_certified_height();

@@ -106,6 +106,15 @@ pub(crate) enum BlockSource {
     Log,
 }
 
+/// Whether an all-bank restart may have to discard the blocks of a write. A store cannot roll back below its snapshot.
+#[derive(Clone, Copy)]
+pub(crate) enum Finality {
+    /// The blocks may never get a certificate, so a snapshot of them waits for one.
+    Uncertified,
+    /// The blocks are certified, or no restart uses this store.
+    Proven,
+}
+
 /// Keeps the ledger. Every call blocks, and every [`StoreError`] but [`StoreError::ShardUnavailable`] is permanent.
 pub struct Store {
     genesis: Genesis,
@@ -178,12 +187,12 @@ impl Store {
 
     /// Writes the final `blocks`, which must follow the last committed one. [`Reader::sync_blocks`] makes them durable.
     pub fn commit_blocks(&mut self, blocks: &[Arc<PreparedBlock>]) -> Result<()> {
-        self.run_write(|store| store.write_blocks(blocks, BlockSource::Network))
+        self.run_write(Finality::Uncertified, |store| store.write_blocks(blocks, BlockSource::Network))
     }
 
-    /// Prepares, commits and syncs consecutive `blocks`.
+    /// Prepares, commits and syncs consecutive `blocks`, which [`Self::discard_blocks_above`] may be unable to remove.
     pub fn execute_blocks(&mut self, blocks: Vec<Block>) -> Result<Vec<ExecutedBlock>> {
-        self.run_write(|store| {
+        self.run_write(Finality::Proven, |store| {
             let mut preparer = store.create_preparer();
             let blocks: Vec<_> =
                 blocks.into_iter().map(|block| preparer.prepare_block(block)).collect::<Result<_>>()?;
@@ -201,27 +210,26 @@ impl Store {
     /// Verifies a chunk from another bank, executes its blocks and makes them durable.
     pub fn import_chunk(&mut self, chunk: BlockChunk) -> Result<TransferProgress, ImportError> {
         chunk.verify(&self.tables.committees.get_current(), self.get_state())?;
-        self.run_write(|store| {
-            match store.apply_recorded_blocks(chunk.blocks, BlockSource::Network) {
+        let target_height = chunk.certified_checkpoint.checkpoint.height;
+        self.run_write(Finality::Proven, |store| {
+            let result = match store.apply_recorded_blocks(chunk.blocks, BlockSource::Network) {
                 // The blocks before the failed lookup stay, and the next chunk follows them.
-                result @ (Ok(_) | Err(StoreError::ShardUnavailable { .. })) => {
-                    store.reader.sync_blocks().map(|_| result)
-                }
-                Err(error) => Err(error),
+                result @ (Ok(_) | Err(StoreError::ShardUnavailable { .. })) => result,
+                Err(error) => return Err(error),
+            };
+            if store.reader.sync_blocks()?.height >= target_height {
+                store.reader.record_certified(chunk.certified_checkpoint)?;
             }
+            Ok(result)
         })??;
-        let (height, target_height) = (self.get_checkpoint().height, chunk.certified_checkpoint.checkpoint.height);
-        let is_complete = height >= target_height;
-        if is_complete {
-            self.reader.record_certified(chunk.certified_checkpoint)?;
-        }
-        Ok(TransferProgress { height, target_height, is_complete })
+        let height = self.get_checkpoint().height;
+        Ok(TransferProgress { height, target_height, is_complete: height >= target_height })
     }
 
     /// Runs `write` and then the due maintenance, unless an earlier write has failed.
-    fn run_write<T>(&mut self, write: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+    fn run_write<T>(&mut self, finality: Finality, write: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         self.tables.check_failure()?;
-        let result = write(self).and_then(|output| self.start_maintenance().map(|()| output));
+        let result = write(self).and_then(|output| self.start_maintenance(finality).map(|()| output));
         result.inspect_err(|error| self.tables.record_failure(error))
     }
 
@@ -301,34 +309,42 @@ impl Store {
         Ok(())
     }
 
-    /// A due snapshot is postponed while the previous one is written. Three intervals late, execution waits for it.
-    pub(crate) fn start_maintenance(&mut self) -> Result<()> {
+    /// A due snapshot is postponed until the previous one is written. Three intervals late, execution waits for that
+    /// write, which then starts even without a certificate, so that the overlays stay bounded.
+    pub(crate) fn start_maintenance(&mut self, finality: Finality) -> Result<()> {
         let interval = self.options.snapshot_interval_bytes;
-        let postponement = if self.maintenance.is_writing_snapshot() { 3 * interval } else { 0 };
+        let postponement = if self.maintenance.has_unwritten_snapshot() { 3 * interval } else { 0 };
         if self.get_replay_cost() >= self.next_snapshot_cost + postponement {
-            self.start_snapshot()?;
+            self.seal_snapshot()?;
         }
+        self.maintenance.start_snapshot_up_to(match finality {
+            Finality::Uncertified => {
+                self.reader.get_certified().map_or(Height::ZERO, |newest| newest.checkpoint.height)
+            }
+            Finality::Proven => self.get_checkpoint().height,
+        });
         self.maintenance.start_compaction_if_needed();
         self.maintenance.start_writeback_if_needed();
         self.maintenance.start_shard_balancer_if_needed();
         Ok(())
     }
 
-    fn start_snapshot(&mut self) -> Result<()> {
+    fn seal_snapshot(&mut self) -> Result<()> {
         self.next_snapshot_cost = self.get_replay_cost() + self.options.snapshot_interval_bytes;
         self.maintenance
-            .start_snapshot(Snapshot { executor: self.snapshot.clone(), log_size: self.batch.get_log_size() })
+            .seal_snapshot(Snapshot { executor: self.snapshot.clone(), log_size: self.batch.get_log_size() })
     }
 
     /// Brings the manifest to the last committed block.
     pub(crate) fn write_snapshot(&mut self) -> Result<()> {
-        self.start_snapshot()?;
-        self.maintenance.wait_for_snapshot()
+        self.seal_snapshot()?;
+        self.maintenance.finish_snapshot()
     }
 
     /// Waits until no other thread writes a certificate.
-    pub(crate) fn wait_for_writeback(&mut self) {
+    pub(crate) fn wait_for_certificate_writers(&mut self) -> Result<()> {
         self.maintenance.wait_for_writeback();
+        self.maintenance.finish_snapshot()
     }
 
     /// Returns the work of replaying the whole log, in bytes.

@@ -6,7 +6,8 @@ use septet_ledger::{
     execution::{Block, Outcome},
     view::GetStatus,
 };
-use septet_store::StoreError;
+use septet_store::{Disk as _, MemoryDisk, StoreError};
+use std::collections::BTreeSet;
 
 /// Returns a block `offset` heights after the bank's next one, with the payments of `indexes`.
 fn create_block(bank: &TestBank, offset: u64, indexes: std::ops::Range<u64>) -> Block {
@@ -62,4 +63,33 @@ fn saves_a_certificate_only_after_its_block_is_synced() {
     assert_eq!(reader.get_certified().as_ref(), Some(&certified));
     let restarted = TestBank::open(bank.disk.copy_after_power_loss(), &bank.genesis).unwrap();
     assert_eq!(restarted.store.get_checkpoint(), certified.checkpoint);
+}
+
+#[test]
+fn keeps_its_snapshot_at_or_below_the_certificate_that_survives_a_power_loss() {
+    let mut bank = TestBank::with_escrow_key();
+    let reader = bank.store.get_reader();
+    let read_manifest = |disk: &MemoryDisk| {
+        let file = disk.open_file("manifest").unwrap();
+        let mut content = vec![0; file.get_size().unwrap() as usize];
+        file.read_at(0, &mut content).unwrap();
+        content
+    };
+    let (mut manifests, mut checkpoints) = (BTreeSet::new(), Vec::new());
+    for index in 0..24 {
+        let block = bank.store.create_preparer().prepare_block(create_block(&bank, 0, index..index + 1)).unwrap();
+        checkpoints.push(block.result.checkpoint);
+        bank.store.commit_blocks(&[block]).unwrap();
+        reader.sync_blocks().unwrap();
+        // Each certificate arrives two blocks late.
+        if let Some(&checkpoint) = checkpoints.iter().nth_back(2) {
+            reader.record_certified(certify_checkpoint(checkpoint)).unwrap();
+        }
+        manifests.insert(read_manifest(&bank.disk));
+
+        let store = TestBank::open(bank.disk.copy_after_power_loss(), &bank.genesis).unwrap().store;
+        let certified = store.get_reader().get_certified().unwrap().checkpoint;
+        assert_eq!(store.discard_blocks_above(certified.height).unwrap().get_checkpoint(), certified);
+    }
+    assert!(manifests.len() > 4, "the store has written only {} manifests", manifests.len());
 }
