@@ -141,6 +141,8 @@ impl Tables {
         let missing_count =
             gap.as_ref().map_or(0, |gap| gap.end.checkpoint.height - gap.get_saved_end().checkpoint.height);
         metrics::gauge!("septet_store_missing_blocks").set(missing_count as f64);
+        // A store without shards runs no pass over them, which would set this gauge.
+        metrics::gauge!("septet_incomplete_shards").set(0.0);
         if let Some(gap) = &gap {
             gap.apply_to(&mut streams)?;
             // Each note has one tag, and the backfill adds the missing ones in ascending order.
