@@ -5,12 +5,14 @@ import os
 import queue
 import ssl
 import subprocess
+import tempfile
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.client import HTTPSConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from typing import Any
 
 import pytest
@@ -87,13 +89,16 @@ class Shop:
 
 
 @pytest.fixture(scope="module")
-def shop(network: Network) -> Iterator[Shop]:
-    for number in (MERCHANT, CUSTOMER):
-        network.fund_wallet(number, bank=1, reference=f"web-shop-{number}")
-    with Receiver() as receiver:
-        threading.Thread(target=receiver.serve_forever, daemon=True).start()
-        yield Shop(network, receiver)
-        receiver.shutdown()
+def shop() -> Iterator[Shop]:
+    """Use a separate devnet, because other tests exhaust the makers' daily limits on the shared one."""
+    with tempfile.TemporaryDirectory() as directory, Receiver() as receiver:
+        network = Network(Path(directory))
+        with network.run_devnet():
+            for number in (MERCHANT, CUSTOMER):
+                network.fund_wallet(number, bank=1, reference=f"web-shop-{number}")
+            threading.Thread(target=receiver.serve_forever, daemon=True).start()
+            yield Shop(network, receiver)
+            receiver.shutdown()
 
 
 @pytest.fixture

@@ -286,7 +286,7 @@ pub(crate) mod tests {
             ("at_s = 1\naction = 'kill'\nbanks = [8]", "bank number is 8"),
             ("at_s = 1\naction = 'kill'\nbanks = [1, 1]", "bank 1 twice"),
             ("at_s = 1\naction = 'pause'\nhosts = [3]", "hosts is [3]"),
-            ("at_s = 1\naction = 'kill'", "banks, relays and hosts are all empty"),
+            ("at_s = 1\naction = 'kill'", "banks, relays, hosts and shard_machines are all empty"),
             ("at_s = 1\naction = 'kill'\nrelay = [1]", "unknown field `relay`"),
             ("at_s = 1\naction = 'heal'\nbanks = [1]", "unknown field `banks`"),
             ("at_s = 21\naction = 'heal'", "at_s is 21, expected 0 to 20"),
