@@ -56,8 +56,9 @@ read the bank's identity records. The console does not turn a withdrawal into a 
 
 ## Payout files
 
-A table of exported payouts would be lost in a restore, and the next file would pay them again. A file is instead the payouts of a period that has ended in block time. A payout's time is never before the newest block
+A table of exported payouts would be lost in a restore, and the next file would pay them again. A file is instead the payouts of a period that has ended in block time. A payout's time is that of the newest block
 that its console has seen, so a slow clock cannot put one into an exported period. A restore makes the later payouts uncertain, and only a checker's finding that one was not sent puts it into a later file.
+[The review](books-review.md) found that this was not enough.
 
 ## Batches
 

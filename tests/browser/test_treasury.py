@@ -73,7 +73,15 @@ def wait_for_block_after(network: Network, moment: datetime) -> None:
         assert time.monotonic() < deadline, "block time does not advance"
 
 
+def enable_payout_files(network: Network) -> None:
+    path = network.get_bank_directory(BANK) / "bank.toml"
+    network.run_command("devnet", "down")
+    path.write_text(path.read_text().replace("[console]\n", "[console]\npays_by_file = true\n"))
+    network.run_command("devnet", "up")
+
+
 def test_treasurer_downloads_valid_files(consoles: Consoles, network: Network, tmp_path: Path) -> None:
+    enable_payout_files(network)
     start = datetime.now(UTC).replace(microsecond=0)
     credentials_path = create_service_account(consoles, tmp_path)
     fund_wallet(consoles, credentials_path)
@@ -86,7 +94,7 @@ def test_treasurer_downloads_valid_files(consoles: Consoles, network: Network, t
     check_page(maker, "unpaid-withdrawals", IBAN)
     click_button(maker, f"Pay out {first}")
     click_button(maker, "Record payout")
-    expect_text(maker, "Pay the beneficiary now")
+    expect_text(maker, "Do not pay it by hand")
     network.run_command("customer", "--credentials", credentials_path, "pay-out", second)
 
     end = datetime.now(UTC).replace(microsecond=0) + timedelta(seconds=2)

@@ -3,6 +3,7 @@
 # consoles' databases survive, as on separate machines.
 # Expected: the registration, the deposit and the freeze commit again, all consoles show one cutoff, the console lists
 # the lost withdrawals, and a new withdrawal with its sequence number is payable. The books and the event feed lose them too.
+# A batch of deposits that waits for a checker keeps waiting.
 # Requires curl.
 support_directory=$(realpath "$(dirname "$0")/support")
 source "$(dirname "$0")/lib.sh"
@@ -35,6 +36,8 @@ for index in {1..24}; do
 done
 for withdrawal in "${withdrawals[@]}"; do pay_out "$withdrawal" >/dev/null || abort_setup 'a payout failed'; done
 lost_cursor=$(run_as_officer 1 maker books events --json | jq -er .cursor) || abort_setup 'cannot read the events'
+jq -n --arg account "$(get_account_id spender)" '{deposits: [{reference: "BATCH-1", account_id: $account, amount: 2000000}]}' >batch.json
+[[ $(run_as_officer 1 maker customer deposit-batch batch.json 2>&1) == *checker* ]] || abort_setup 'the batch needs no checker'
 restart_after_lost_disks 1
 
 for bank in {1..7}; do wait_until 60 is_order_committed "$bank" || record_failure "bank $bank lacks the freeze"; done
@@ -59,6 +62,8 @@ events=$(run_as_officer 1 maker books events --cursor "${output##* }" --json | j
 [[ $events == '["deposit","order"]' ]] || record_failure "after \"$output\", the feed has the events $events"
 supply=$(run_as_officer 1 maker books positions --json | jq .positions.supply)
 [[ $supply == 35000 ]] || record_failure "the supply is $supply minor units, expected 35000"
+kinds=$(run_as_officer 1 maker customer requests --json | jq -c '[.items[].transfer.kind]')
+[[ $kinds == '["deposit_batch"]' ]] || record_failure "the waiting requests are $kinds, expected the batch"
 # The spender's sync comes last, because the operations that replace its lost states take as many sequence numbers.
 for index in {1..24}; do
     withdrawal=$(withdraw_amount latecomer "new-$index") || abort_setup 'a new withdrawal failed'

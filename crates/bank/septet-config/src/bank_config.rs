@@ -68,6 +68,9 @@ pub struct ConsoleConfig {
     pub thread_count: Option<NonZeroUsize>,
     /// The sum, in minor units, that each maker may deposit and pay out per UTC day without a checker. The default is 0.
     pub maker_daily_limit: Option<Amount>,
+    /// Whether each new payout goes into a pain.001 file. By default, the officer who records it is told to pay.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub pays_by_file: bool,
     /// The web application's certificate.
     pub tls: Option<TlsConfig>,
 }

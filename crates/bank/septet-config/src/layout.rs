@@ -101,6 +101,7 @@ impl BankLayout {
                     metrics_listen: listen_locally(6),
                     thread_count: None,
                     maker_daily_limit: None,
+                    pays_by_file: false,
                     tls: None,
                 },
                 members: Vec::new(),

@@ -55,17 +55,20 @@ pub struct PayoutFile {
     pub bank_name: String,
     /// The account to debit.
     pub debtor_account: DebtorAccount,
-    /// The time of the file, whose day is the requested execution date.
-    pub time_ms: u64,
+    /// The first millisecond of the period in which the payouts were recorded.
+    pub start_ms: u64,
+    /// The millisecond after that period. It is the time of the file, and its day is the requested execution date.
+    pub end_ms: u64,
     /// The payments. The schema needs at least one.
     pub instructions: Vec<PayoutInstruction>,
 }
 
 impl PayoutFile {
-    /// Returns the message's id, which depends only on the withdrawals, so that a payment system detects a second copy.
+    /// Returns the message's id, by which a payment system detects a second copy.
+    ///
+    /// It depends only on the period, because a return or a restore can remove payouts between two exports.
     pub fn compute_id(&self) -> String {
-        let references = Vec::from_iter(self.instructions.iter().map(|instruction| instruction.reference));
-        let hash = hash_value("septet/payout-file/v1", &(self.ledger_id, self.bank, references));
+        let hash = hash_value("septet/payout-file/v1", &(self.ledger_id, self.bank, self.start_ms, self.end_ms));
         format!("SEPTET-{:.28}", hash.to_string())
     }
 
@@ -85,7 +88,7 @@ impl PayoutFile {
             message.write_text("PmtInfId", &id)?;
             message.write_text("PmtMtd", "TRF")?;
             write_totals(message)?;
-            message.write_text("ReqdExctnDt/Dt", &Day::from_time_ms(self.time_ms).to_string())?;
+            message.write_text("ReqdExctnDt/Dt", &Day::from_time_ms(self.end_ms).to_string())?;
             message.write_text("Dbtr/Nm", &self.bank_name)?;
             write_account(message, "DbtrAcct", &self.debtor_account.0)?;
             match self.debtor_account.0.get_bic_and_account() {
@@ -98,7 +101,7 @@ impl PayoutFile {
             message.write_group("CstmrCdtTrfInitn", |message| {
                 message.write_group("GrpHdr", |message| {
                     message.write_text("MsgId", &id)?;
-                    message.write_time("CreDtTm", self.time_ms)?;
+                    message.write_time("CreDtTm", self.end_ms)?;
                     write_totals(message)?;
                     message.write_text("InitgPty/Nm", &self.bank_name)
                 })?;

@@ -87,7 +87,7 @@ enum Action {
     },
     /// List the withdrawals that this bank owes, or find them by payment reference
     Withdrawals(PageOptions),
-    /// Record the payout of a withdrawal; pay the beneficiary only if this command succeeds
+    /// Record the payout of a withdrawal; pay the beneficiary only if this command says so
     PayOut {
         /// The payment reference that `customer withdrawals` lists, or the claim that the customer's wallet shows
         #[arg(value_parser = parse_withdrawal)]
@@ -154,7 +154,12 @@ fn describe_deposit(reference: &str, amount: &str) -> String {
     format!("Deposit {reference:?} of {amount} is committed.")
 }
 
-fn describe_payout(reference: &str, amount: &str, beneficiary: &str) -> String {
+fn describe_payout(reference: &str, amount: &str, beneficiary: &str, is_paid_by_file: bool) -> String {
+    if is_paid_by_file {
+        return format!(
+            "Recorded the payout of {reference}. The next payout file pays {amount} to {beneficiary}. Do not pay it by hand."
+        );
+    }
     format!("Recorded the payout of {reference}. Pay {amount} to: {beneficiary}")
 }
 
@@ -244,7 +249,15 @@ impl CustomerCommand {
                 };
                 let payout = client.pay_out_withdrawal(&claim).await?;
                 let amount = currency.format_amount(payout.amount);
-                output.print(&payout, describe_payout(&payout.reference.to_string(), &amount, &payout.beneficiary))
+                output.print(
+                    &payout,
+                    describe_payout(
+                        &payout.reference.to_string(),
+                        &amount,
+                        &payout.beneficiary,
+                        payout.is_paid_by_file,
+                    ),
+                )
             }
             Action::Payouts(options) => {
                 let page = client.list_payouts(&options.into()).await?;
@@ -276,7 +289,12 @@ impl CustomerCommand {
                 let text = if finding == Some(PayoutFinding::Sent) {
                     format!("Withdrawal {reference} is paid. Do not pay again.")
                 } else {
-                    describe_payout(&reference.to_string(), &currency.format_amount(payout.amount), &payout.beneficiary)
+                    describe_payout(
+                        &reference.to_string(),
+                        &currency.format_amount(payout.amount),
+                        &payout.beneficiary,
+                        payout.is_paid_by_file,
+                    )
                 };
                 output.print(&payout, text)
             }
@@ -318,7 +336,7 @@ impl CustomerCommand {
                 let mut text = match kind {
                     TransferKind::Deposit => describe_deposit(reference, &amount),
                     TransferKind::DepositBatch => format!("The batch of {payee} and {amount} is committed."),
-                    TransferKind::Payout => describe_payout(reference, &amount, payee),
+                    TransferKind::Payout => describe_payout(reference, &amount, payee, approval.is_paid_by_file),
                     TransferKind::Return => {
                         format!("Withdrawal {reference} of {amount} is returned to account {payee}.")
                     }

@@ -187,6 +187,7 @@ async fn download_payouts(client: &ConsoleClient, start_ms: u64, end_ms: u64) ->
 async fn agrees_to_the_cent_after_faults_and_restores() {
     let mut consoles = Consoles::start_with_options(|options| {
         options.parameters = Some(&TEST_PARAMETERS);
+        options.layouts[0].config.console.pays_by_file = true;
         options.layouts[1].config.console.maker_daily_limit = Some(Amount(1_000_000));
     })
     .await;
@@ -293,6 +294,87 @@ async fn agrees_to_the_cent_after_faults_and_restores() {
     assert_eq!(holdings, audited.positions.banks.map(|bank| bank.backing));
     assert_eq!(get_report(&consoles, 6, Some(1)).await.positions.supply, 0);
     consoles.wait_for_metric(6, "septet_books_unpaid", "issuer=\"7\"", 90_000).await;
+}
+
+/// Returns the `MsgId` and the references of the pain.001 file of a period, once block time has passed `end_ms`.
+async fn read_payout_file(
+    consoles: &Consoles,
+    start_ms: u64,
+    end_ms: u64,
+) -> Result<(String, Vec<PaymentReference>), ErrorCode> {
+    wait_until("the period has ended", async || get_report(consoles, 1, None).await.time_ms >= end_ms).await;
+    let file = download_payouts(consoles.get_maker(1), start_ms, end_ms).await.map_err(|error| error.code)?;
+    let list_texts = |tag| file.split(tag).skip(1).map(|rest| rest.split_once('<').unwrap().0);
+    let references = list_texts("<EndToEndId>").map(|text| text.parse().unwrap()).collect();
+    Ok((list_texts("<MsgId>").collect(), references))
+}
+
+async fn request_unpaid_return(consoles: &Consoles, reference: PaymentReference) -> u64 {
+    let claim = run_wallet_command(consoles, &["return-claim", &reference.to_string()]);
+    let request =
+        ReturnRequest { claim: claim["return_claim"].as_str().unwrap().parse().unwrap(), confirm_unpaid: true };
+    consoles.get_maker(1).request_return(&request).await.unwrap().request_number
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn puts_no_payout_into_two_files() {
+    let mut consoles = Consoles::start_with_options(|options| {
+        options.parameters = Some(&TEST_PARAMETERS);
+        options.layouts[0].config.console.pays_by_file = true;
+        options.layouts[1].config.console.maker_daily_limit = Some(Amount(100));
+    })
+    .await;
+    let account_id = register_wallet(&consoles, "wallet", 1).await;
+    consoles.get_maker(1).make_deposit_batch(&create_batch("Cash", account_id, [400])).await.unwrap();
+    run_wallet_command(&consoles, &["sync"]);
+    let by_hand = withdraw_amount(&consoles, "wallet", "1", "2");
+    let claim = consoles.get_maker(2).get_withdrawal(by_hand).await.unwrap().claim.unwrap();
+    assert!(!consoles.get_maker(2).pay_out_withdrawal(&claim).await.unwrap().is_paid_by_file);
+    let end_ms = get_report(&consoles, 2, None).await.time_ms.max(get_time_ms()) + 1;
+    wait_until("the period has ended", async || get_report(&consoles, 2, None).await.time_ms >= end_ms).await;
+    assert_eq!(get_error_code(download_payouts(consoles.get_maker(2), 1, end_ms).await), Some(ErrorCode::NotFound));
+
+    let [returned, settled, paid] = ["1"; 3].map(|amount| withdraw_amount(&consoles, "wallet", amount, "1"));
+    let withdrawals = consoles.get_maker(1).list_unpaid_withdrawals(&PageQuery::default()).await.unwrap().items;
+    let claims = Vec::from_iter(withdrawals.into_iter().map(|withdrawal| withdrawal.claim.unwrap()));
+    create_backup(&consoles, "before-payouts");
+    for claim in &claims {
+        assert!(consoles.get_maker(1).pay_out_withdrawal(claim).await.unwrap().is_paid_by_file);
+    }
+    let error = consoles.get_maker(1).pay_out_withdrawal(&claims[0]).await.unwrap_err();
+    assert!(error.message.ends_with("the payout file of that time pays it"), "{error}");
+    let end_ms = get_report(&consoles, 1, None).await.time_ms.max(get_time_ms()) + 1;
+    create_backup(&consoles, "after-payouts");
+
+    // The maker has confirmed that the money is unpaid, and a file would make that false before the approval.
+    let request_number = request_unpaid_return(&consoles, returned).await;
+    let file_during_return = read_payout_file(&consoles, 1, end_ms).await;
+    consoles.get_checker(1).reject_transfer(request_number).await.unwrap();
+    let (message_id, references) = read_payout_file(&consoles, 1, end_ms).await.unwrap();
+    assert_eq!(references, [returned, settled, paid]);
+    let overlapping_file = read_payout_file(&consoles, 1, end_ms + 1).await;
+    consoles.get_checker(1).approve_transfer(request_unpaid_return(&consoles, returned).await).await.unwrap();
+    let file_after_return = read_payout_file(&consoles, 1, end_ms).await;
+
+    // Another database pays one of the payouts in a later file. The first database then returns.
+    restore_backup(&mut consoles, "before-payouts").await;
+    let result = consoles.get_maker(1).pay_out_withdrawal(&claims[1]).await;
+    assert_eq!(get_error_code(result), Some(ErrorCode::AlreadyPaidOut));
+    consoles.get_checker(1).complete_payout(settled, Some(PayoutFinding::NotSent)).await.unwrap();
+    let later_ms = get_report(&consoles, 1, None).await.time_ms.max(get_time_ms()) + 1;
+    assert_eq!(read_payout_file(&consoles, end_ms, later_ms).await.unwrap().1, [settled]);
+    restore_backup(&mut consoles, "after-payouts").await;
+    let file_after_settlement = read_payout_file(&consoles, 1, end_ms).await;
+
+    assert_eq!(
+        [file_during_return, overlapping_file, file_after_return, file_after_settlement],
+        [
+            Err(ErrorCode::Conflict),
+            Err(ErrorCode::Conflict),
+            Ok((message_id.clone(), vec![settled, paid])),
+            Ok((message_id, vec![paid]))
+        ]
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -136,6 +136,8 @@ pub struct Payout {
     pub is_returned: bool,
     /// Whether a restart of the ledger has lost the withdrawal, so that the customer's account has the amount again.
     pub is_lost: bool,
+    /// Whether a pain.001 file pays it, so that nobody else must.
+    pub is_paid_by_file: bool,
 }
 
 /// Asks a checker to return a withdrawal to the account that made it.
@@ -336,4 +338,6 @@ pub struct TransferApproval {
     pub transfer: Transfer,
     /// For a deposit or a return that was approved before: that approval. This one has credited nothing more.
     pub earlier_approval: Option<RequestDecision>,
+    /// For a payout: whether a pain.001 file pays it, so that nobody else must.
+    pub is_paid_by_file: bool,
 }

@@ -114,7 +114,7 @@ impl Console {
             let customers = Customers::new(&environment, &ledger, &operations, &audit_log, &receipts);
             let transfers =
                 Transfers::new(&environment, &banks, &ledger, &operations, &audit_log, &receipts, &customers);
-            let books = Books::new(&environment, &banks, &ledger, &audit_log);
+            let books = Books::new(&environment, &banks, &ledger, &operations, &audit_log, &transfers);
             let order_store = OrderStore::new(&environment);
             let holds = Holds::new(&environment, &ledger, &operations, &audit_log, &order_store);
             let persons = Persons::new(&environment, &ledger, &peers, &audit_log, &customers, &order_store);

@@ -69,7 +69,7 @@ fn render_payout_form() -> Markup {
     html! {
         form.card action="/books/payout-file" {
             h2 { "Payouts for the payment system" }
-            p { "Start where the previous file ended, and pay no payout both by hand and by file." }
+            p { "Start where the previous file ended." }
             .columns {
                 (fields.create_input("start", "From").with_hint("Such as 2027-01-31 09:00"))
                 (fields.create_input("end", "Until").with_hint("A time that has passed"))
@@ -107,7 +107,9 @@ async fn show_books(session: Session) -> Result<Markup> {
             } }
         }))
         (render_settlement(&session, &report))
-        @if session.officer.has_permission(Permission::ExportPayouts) { (render_payout_form()) }
+        @if session.console.directory.config.console.pays_by_file && session.officer.has_permission(Permission::ExportPayouts) {
+            (render_payout_form())
+        }
     };
     let actions = html! {
         @if session.officer.has_permission(Permission::ExportStatements) {

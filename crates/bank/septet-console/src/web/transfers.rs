@@ -68,6 +68,9 @@ pub(super) fn render_completion_page(session: &Session, transfer: &Transfer, act
         TransferKind::Deposit => ("Deposit credited", "The ledger has credited the account."),
         TransferKind::DepositBatch => ("Deposits credited", "The ledger has credited every account of the batch."),
         TransferKind::Return => ("Withdrawal returned", "The ledger has credited the account. Do not pay it out."),
+        TransferKind::Payout if session.console.directory.config.console.pays_by_file => {
+            ("Payout recorded", "The next payout file pays the beneficiary. Do not pay it by hand.")
+        }
         TransferKind::Payout => {
             ("Payout recorded", "Pay the beneficiary now. The console will not accept this claim again.")
         }
@@ -142,7 +145,7 @@ async fn show_rejection(session: Session, Path(request_number): Path<u64>) -> Re
 }
 
 async fn approve_transfer(Path(request_number): Path<u64>, Submission(session, _): Submission) -> Result<Markup> {
-    let TransferApproval { transfer, earlier_approval } =
+    let TransferApproval { transfer, earlier_approval, .. } =
         session.console.transfers.approve_transfer(&session.officer, request_number).await?;
     if let Some(decision) = earlier_approval {
         let notice = format!("{decision}. The account is credited once, and this approval added nothing.");

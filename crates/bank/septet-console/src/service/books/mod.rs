@@ -14,7 +14,9 @@ use septet_ledger::Genesis;
 
 pub(crate) use self::journal::discard_book_entries;
 use crate::{
-    service::{Environment, audit::AuditLog, banks::Banks, ledger::Ledger},
+    service::{
+        Environment, audit::AuditLog, banks::Banks, ledger::Ledger, operations::Operations, transfers::Transfers,
+    },
     storage::Storage,
 };
 
@@ -25,7 +27,9 @@ pub(crate) struct Books {
     storage: Arc<Storage>,
     banks: Arc<Banks>,
     ledger: Arc<Ledger>,
+    operations: Arc<Operations>,
     audit_log: Arc<AuditLog>,
+    transfers: Arc<Transfers>,
     /// The first entry that is not examined, which can be after the stored one. It is locked while a page is added.
     next_sequence: tokio::sync::Mutex<u64>,
 }
@@ -35,7 +39,9 @@ impl Books {
         environment: &Environment,
         banks: &Arc<Banks>,
         ledger: &Arc<Ledger>,
+        operations: &Arc<Operations>,
         audit_log: &Arc<AuditLog>,
+        transfers: &Arc<Transfers>,
     ) -> Arc<Self> {
         Arc::new(Self {
             bank: environment.bank,
@@ -44,7 +50,9 @@ impl Books {
             storage: environment.storage.clone(),
             banks: banks.clone(),
             ledger: ledger.clone(),
+            operations: operations.clone(),
             audit_log: audit_log.clone(),
+            transfers: transfers.clone(),
             next_sequence: Default::default(),
         })
     }

@@ -1,10 +1,10 @@
 //! The payouts of a past period as a pain.001 file.
 //!
-//! A payout is recorded once, at a time that is not before the newest block that the console has seen. The periods of
-//! consecutive files thus have each payout once. After a restore, a lost payout is uncertain, and is recorded again only
-//! if a checker finds that it was not sent.
+//! A payout is recorded once, at the time of the newest block that the console has seen. The periods of consecutive
+//! files thus have each payout once. After a restore, a lost payout is uncertain, and is recorded again only if a checker
+//! finds that it was not sent. The note of that finding keeps the first record out of any later export.
 
-use rusqlite::Row;
+use rusqlite::{Connection, Row};
 use septet_books::{PayoutFile, PayoutInstruction};
 use septet_ledger::PaymentReference;
 
@@ -12,7 +12,7 @@ use super::Books;
 use crate::{
     ErrorCode, Result,
     error::require,
-    model::{PayoutFileQuery, UNKNOWN_TEXT},
+    model::PayoutFileQuery,
     service::{ExportedFile, Officer, Permission},
     storage::{RowExt as _, query_rows},
     time::{MAX_TIME_MS, format_time_with_seconds, get_block_time_ms},
@@ -29,15 +29,80 @@ fn read_instruction(row: &Row<'_>) -> rusqlite::Result<Result<PayoutInstruction>
     Ok(beneficiary.map(|beneficiary| PayoutInstruction { reference, amount, beneficiary }))
 }
 
+fn format_period(start_ms: u64, end_ms: u64) -> String {
+    [start_ms, end_ms].map(format_time_with_seconds).join(" to ")
+}
+
+/// Stores the period of a file. Fails if it overlaps that of another file, whose payouts would be paid twice.
+fn insert_period(connection: &Connection, start_ms: u64, end_ms: u64) -> Result<()> {
+    let sql = "SELECT start_ms, end_ms FROM payout_files
+               WHERE end_ms > ?1 AND start_ms < ?2 AND (start_ms, end_ms) != (?1, ?2) ORDER BY end_ms DESC LIMIT 1";
+    if let Some((other_start_ms, other_end_ms)) =
+        query_rows(connection, sql, [start_ms, end_ms], |row| row.try_into())?.pop()
+    {
+        return Err(ErrorCode::Conflict.with_message(format_args!(
+            "the period overlaps that of the file from {} (start_ms {other_start_ms}, end_ms {other_end_ms}); start \
+             where that file ends, or give exactly its period to download it again",
+            format_period(other_start_ms, other_end_ms)
+        )));
+    }
+    Ok(connection.execute("INSERT OR IGNORE INTO payout_files VALUES (?, ?)", [end_ms, start_ms]).map(drop)?)
+}
+
+/// Fails while a payout of the period may still be returned. With the payout, the file could pay what the customer
+/// gets back, and without it, no file would pay it after a rejection of the return.
+fn check_no_open_return(connection: &Connection, start_ms: u64, end_ms: u64) -> Result<()> {
+    let sql = "SELECT reference FROM payouts
+               WHERE created_ms >= ? AND created_ms < ? AND file_note_count NOTNULL AND +reference IN (
+                   SELECT reference FROM transfer_requests WHERE kind = 'return'
+                   UNION ALL SELECT reference FROM returns WHERE NOT is_effective
+               ) LIMIT 1";
+    let reference: Option<String> = query_rows(connection, sql, [start_ms, end_ms], |row| row.get(0))?.pop();
+    let Some(reference) = reference else { return Ok(()) };
+    Err(ErrorCode::Conflict.with_message(format_args!(
+        "the return of withdrawal {reference}, whose payout is in this period, waits for a checker or for the ledger; \
+         export the file once that return is credited or rejected"
+    )))
+}
+
 impl Books {
+    /// Lists the period's payouts, and logs each that it leaves out because of another database's settlement or return.
+    fn list_instructions(
+        &self,
+        connection: &Connection,
+        officer: &Officer,
+        start_ms: u64,
+        end_ms: u64,
+    ) -> Result<Vec<PayoutInstruction>> {
+        check_no_open_return(connection, start_ms, end_ms)?;
+        let sql = "SELECT reference, amount, beneficiary, file_note_count FROM payouts
+                   WHERE created_ms >= ? AND created_ms < ? AND file_note_count NOTNULL AND NOT is_returned
+                       AND +sequence >= 0
+                   ORDER BY created_ms, payout_number LIMIT ?";
+        let read_row =
+            |row: &Row<'_>| Ok((row.parse_column("reference")?, row.get("file_note_count")?, read_instruction(row)?));
+        let rows = query_rows(connection, sql, (start_ms, end_ms, MAX_PAYOUT_COUNT + 1), read_row)?;
+        require!(rows.len() <= MAX_PAYOUT_COUNT, TooLarge, "the period has over {MAX_PAYOUT_COUNT} payouts");
+        let mut instructions = Vec::new();
+        for (reference, note_count, instruction) in rows {
+            if self.transfers.has_later_note(connection, reference, note_count)? {
+                let detail = "another console or a lost database has settled or returned the withdrawal";
+                self.audit_log.log_officer_action(connection, officer, "omit_payout", reference, detail)?;
+            } else {
+                instructions.push(instruction?);
+            }
+        }
+        Ok(instructions)
+    }
+
     pub async fn export_payouts(&self, officer: &Officer, query: &PayoutFileQuery) -> Result<ExportedFile> {
         officer.check_permission(Permission::ExportPayouts)?;
         let debtor_account =
             query.debtor_account.parse().map_err(|error| ErrorCode::InvalidInput.with_message(error))?;
         let [start_ms, end_ms] = [query.start_ms, query.end_ms].map(|time_ms| time_ms.min(MAX_TIME_MS));
-        let period = [start_ms, end_ms].map(format_time_with_seconds).join(" to ");
+        let period = format_period(start_ms, end_ms);
         require!(start_ms < end_ms, InvalidInput, "the period from {period} is empty");
-        self.ledger.wait_for_current_ledger().await?;
+        self.operations.read_current_actions().await?;
         require!(
             end_ms <= get_block_time_ms(),
             Conflict,
@@ -46,20 +111,23 @@ impl Books {
         );
         // The write lock waits for a payout that has taken its time, and is not stored yet.
         let file = self.storage.records.write(|connection| {
-            let sql = "SELECT reference, amount, beneficiary FROM payouts
-                       WHERE created_ms >= ? AND created_ms < ? AND payer IS NOT ? AND NOT is_returned AND +sequence >= 0
-                       ORDER BY created_ms, payout_number LIMIT ?";
-            let rows = query_rows(connection, sql, (start_ms, end_ms, UNKNOWN_TEXT, MAX_PAYOUT_COUNT + 1), read_instruction)?;
-            require!(!rows.is_empty(), NotFound, "no payout was recorded from {period}");
-            require!(rows.len() <= MAX_PAYOUT_COUNT, TooLarge, "over {MAX_PAYOUT_COUNT} payouts were recorded from {period}");
+            insert_period(connection, start_ms, end_ms)?;
+            let instructions = self.list_instructions(connection, officer, start_ms, end_ms)?;
+            require!(
+                !instructions.is_empty(),
+                NotFound,
+                "no payout from {period} is to be paid by file{}",
+                if self.directory.config.console.pays_by_file { "" } else { "; the console's pays_by_file is not set" }
+            );
             let file = PayoutFile {
                 ledger_id: self.genesis.get_ledger_id(),
                 currency: self.genesis.currency.clone(),
                 bank: self.bank,
                 bank_name: self.banks.get_bank_name(self.bank).into(),
                 debtor_account,
-                time_ms: end_ms,
-                instructions: rows.into_iter().collect::<Result<_>>()?,
+                start_ms,
+                end_ms,
+                instructions,
             };
             let total = self.genesis.currency.format_amount(file.compute_total());
             let detail = format!("{} payouts of {total}, from {period}", file.instructions.len());

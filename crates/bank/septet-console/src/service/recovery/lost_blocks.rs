@@ -95,7 +95,7 @@ impl Reconciler {
         let sql = "SELECT reference FROM payouts WHERE sequence >= ?1
                    UNION SELECT reference FROM open_payouts WHERE sequence >= ?1
                    UNION SELECT reference FROM returns WHERE sequence >= ?1
-                   UNION SELECT reference FROM transfer_requests WHERE kind != 'deposit'";
+                   UNION SELECT reference FROM transfer_requests WHERE kind IN ('payout', 'return')";
         let read_row = |row: &Row<'_>| row.parse_column::<PaymentReference>("reference");
         let mut lost_withdrawals = Vec::new();
         for reference in
@@ -138,7 +138,7 @@ impl Reconciler {
                 "DELETE FROM returns WHERE reference = ? RETURNING *, 'returned' AS outcome",
                 "DELETE FROM open_payouts WHERE reference = ?
                  RETURNING *, iif(is_uncertain, 'possibly paid out', 'not paid out') AS outcome",
-                "DELETE FROM transfer_requests WHERE kind != 'deposit' AND reference = ?
+                "DELETE FROM transfer_requests WHERE kind IN ('payout', 'return') AND reference = ?
                  RETURNING *, 'not paid out' AS outcome",
             ] {
                 for detail in query_rows(connection, sql, [&reference], describe_payout)? {

@@ -25,7 +25,7 @@ use crate::{
     },
     service::{Officer, Permission, audit::count_audit_gaps, banks::FORMER_OPERATOR, to_ledger_error},
     storage::{RowExt as _, Search, query_rows},
-    time::{format_time_with_seconds, get_ledger_time_ms, get_time_ms},
+    time::{format_time_with_seconds, get_block_time_ms, get_ledger_time_ms, get_time_ms},
 };
 
 const OPEN_PAYOUTS: &str = "(SELECT open_payouts.*, operations.sequence IS NOT NULL AS is_committed,
@@ -275,7 +275,7 @@ impl Transfers {
         self.storage.records.read(|connection| Ok(connection.query_one(sql, values, |row| row.get(0))?))
     }
 
-    /// Commits the note that follows the `earlier_count` settlements that `officer` has ruled out.
+    /// Commits the note that follows the `earlier_count` settlements that `officer` has ruled out, and returns its index.
     ///
     /// Of two consoles that submit one note, only the first succeeds. The other tells `officer` of that settlement.
     async fn commit_settlement(
@@ -283,7 +283,7 @@ impl Transfers {
         officer: &Officer,
         reference: PaymentReference,
         earlier_count: u64,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         // A gap in the indexes would hide this note from other consoles.
         require!(
             earlier_count <= self.count_reported_settlements(reference)?,
@@ -303,7 +303,7 @@ impl Transfers {
             self.storage.records.write(|connection| self.operations.insert_operation(connection, note))?;
         self.operations.commit_operation(operation_id).await?;
         self.ledger.wait_for_current_ledger().await?;
-        let Some((index, entry)) = self.find_foreign_settlement(reference).await? else { return Ok(()) };
+        let Some((index, entry)) = self.find_foreign_settlement(reference).await? else { return Ok(index) };
         self.audit_log.log_export(officer, EARLIER_SETTLEMENT_ACTION, reference, index)?;
         Err(ErrorCode::AlreadyPaidOut.with_message(format_args!(
             "do not pay: a checker settled withdrawal {reference} as not sent at {}, at another console or before a \
@@ -316,13 +316,14 @@ impl Transfers {
 
     /// Commits the payout's note, and makes the payout uncertain unless only this console can complete it.
     ///
-    /// Before a finding tells an officer to pay, it leaves a trace of that for any other console.
+    /// Before a finding tells an officer to pay, it leaves a trace of that for any other console. Returns the number of
+    /// payout notes up to and including the one that permits this payment.
     async fn confirm_payout(
         self: &Arc<Self>,
         officer: &Officer,
         reference: PaymentReference,
         completion: PayoutCompletion,
-    ) -> Result<()> {
+    ) -> Result<u64> {
         let records = &self.storage.records;
         self.operations.commit_operation(self.derive_payout_id(reference)).await?;
         self.operations.read_current_actions().await?;
@@ -341,11 +342,13 @@ impl Transfers {
                 return Err(create_needless_finding_error(reference));
             }
             check_beneficiary(&records.read(|connection| load_open_payout(connection, reference))?)?;
-            self.commit_settlement(officer, reference, completion.earlier_settlement_count.unwrap_or(0).into()).await?;
+            let earlier_count = completion.earlier_settlement_count.unwrap_or(0).into();
+            let settlement_count = self.commit_settlement(officer, reference, earlier_count).await? + 1;
             self.check_no_effective_return(reference).await?;
             self.audit_log.commit_anchor().await?;
+            return Ok(1 + settlement_count);
         }
-        Ok(())
+        Ok(1)
     }
 
     async fn close_payout(
@@ -356,13 +359,14 @@ impl Transfers {
     ) -> Result<Payout> {
         self.storage.records.read(|connection| load_open_payout(connection, reference))?;
         let finding = completion.finding;
-        self.confirm_payout(officer, reference, completion).await.map_err(|error| match error.code {
-            ErrorCode::AlreadyPaidOut | ErrorCode::AlreadyReturned | ErrorCode::Conflict => error,
-            code => code.with_message(format_args!(
-                "do not pay yet: the payout is stored as open, and the ledger has not confirmed it; repeat the \
+        let note_count =
+            self.confirm_payout(officer, reference, completion).await.map_err(|error| match error.code {
+                ErrorCode::AlreadyPaidOut | ErrorCode::AlreadyReturned | ErrorCode::Conflict => error,
+                code => code.with_message(format_args!(
+                    "do not pay yet: the payout is stored as open, and the ledger has not confirmed it; repeat the \
                  request, or complete it later under Withdrawals ({error})"
-            )),
-        })?;
+                )),
+            })?;
         self.storage.records.write(|connection| {
             let payout = load_open_payout(connection, reference)?;
             let action = match (payout.state == PayoutState::Uncertain, finding) {
@@ -381,15 +385,17 @@ impl Transfers {
             self.audit_log.log_officer_action(connection, officer, action, reference, amount)?;
             let [beneficiary, maker] =
                 [&payout.beneficiary, &payout.maker].map(|text| text.as_deref().unwrap_or(UNKNOWN_TEXT));
+            let is_paid_by_file = self.directory.config.console.pays_by_file && finding != Some(PayoutFinding::Sent);
             let (paid_ms, payer) = match finding {
                 Some(PayoutFinding::Sent) => (payout.created_ms, UNKNOWN_TEXT),
-                // A slow clock must not put the payout into the period of a file that is already exported.
+                // By a wrong clock, the payout would be in a period that is already exported, or in a distant one.
+                _ if is_paid_by_file => (get_block_time_ms(), officer.username.as_str()),
                 _ => (get_ledger_time_ms(), officer.username.as_str()),
             };
             let sql = "INSERT INTO payouts
                            (sequence, reference, amount, beneficiary, maker, checker, created_ms, payer, request_number,
-                            gap_count, settler)
-                       VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING *";
+                            gap_count, settler, file_note_count)
+                       VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING *";
             let values = (
                 reference.sequence.0,
                 reference.to_string(),
@@ -402,6 +408,7 @@ impl Transfers {
                 request_number,
                 count_audit_gaps(connection)?,
                 finding.map(|_| &officer.username),
+                is_paid_by_file.then_some(note_count),
             );
             Ok(connection.query_one(sql, values, read_payout)?)
         })

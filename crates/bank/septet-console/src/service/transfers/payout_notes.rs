@@ -5,6 +5,7 @@
 //! payout notes that its officers have ruled out. That note is effective if it precedes the payout note of that number.
 //! A console pays only if no return is effective after its own note, so the ledger's order decides between the two.
 
+use rusqlite::Connection;
 use septet_ledger::{BankAction, LedgerEntry, PaymentReference, Sequence};
 
 use super::Transfers;
@@ -40,6 +41,19 @@ pub(crate) fn is_return_note(action: &BankAction) -> bool {
 }
 
 impl Transfers {
+    /// Returns whether the actions that the console has read settle or return `reference` after `note_count` payout notes.
+    pub fn has_later_note(
+        &self,
+        connection: &Connection,
+        reference: PaymentReference,
+        note_count: u64,
+    ) -> Result<bool> {
+        let notes = [create_settlement_note(reference, note_count - 1), create_return_note(reference, note_count)];
+        let operation_ids = notes.map(|note| note.compute_id(&self.genesis.get_ledger_id(), self.bank).to_string());
+        let sql = "SELECT 1 FROM operations WHERE operation_id IN (?, ?) AND sequence NOTNULL";
+        Ok(connection.prepare_cached(sql)?.exists(operation_ids)?)
+    }
+
     async fn find_payout_note(&self, reference: PaymentReference, number: u64) -> Result<Option<LedgerEntry>> {
         let note = match number.checked_sub(1) {
             None => BankAction::RecordPayout(reference.sequence),

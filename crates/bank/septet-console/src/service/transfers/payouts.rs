@@ -40,6 +40,7 @@ pub(super) fn read_payout(row: &Row<'_>) -> rusqlite::Result<Payout> {
         created_ms: row.get("created_ms")?,
         is_returned: row.get("is_returned")?,
         is_lost: row.get::<_, i64>("sequence")? < 0,
+        is_paid_by_file: row.get::<_, Option<u64>>("file_note_count")?.is_some(),
     })
 }
 
@@ -82,6 +83,9 @@ pub(super) fn check_unpaid(connection: &Connection, reference: PaymentReference)
         Some(UNKNOWN_TEXT) => {
             format!("withdrawal {reference} was already paid out at {time}, as a checker has confirmed")
         }
+        Some(payer) if payout.is_paid_by_file => {
+            format!("{payer} recorded the payout of withdrawal {reference} at {time}, and the payout file of that time pays it")
+        }
         Some(payer) => format!("withdrawal {reference} was already paid out by {payer} at {time}"),
         None => format!(
             "withdrawal {reference} was already paid out at {time}; the audit log names the officer who completed \
@@ -113,6 +117,7 @@ impl Transfers {
         let payout = self.storage.records.read(|connection| find_payout(connection, reference))?;
         if let Some(CompletedPayout { payout, payer: Some(payer), gap_count }) = payout
             && payer == officer.username
+            && !payout.is_paid_by_file
         {
             let is_ledger_current = self.ledger.wait_for_current_ledger().await.is_ok();
             if is_ledger_current {

@@ -17,7 +17,8 @@ use crate::{
     ConsoleError, ErrorCode, Result,
     error::require,
     model::{
-        DEFAULT_PAGE_SIZE, Page, PageQuery, RequestOutcome, Transfer, TransferApproval, TransferKind, TransferRequest,
+        DEFAULT_PAGE_SIZE, Page, PageQuery, Payout, RequestOutcome, Transfer, TransferApproval, TransferKind,
+        TransferRequest,
     },
     service::{Officer, Permission},
     storage::{RowExt as _, Search, query_rows},
@@ -244,8 +245,8 @@ impl Transfers {
             TransferKind::DepositBatch => self.approve_batch(officer, &request).await,
             TransferKind::Return => self.execute_return(officer, &request).await,
             TransferKind::Payout => {
-                let transfer = self.execute_payout(authorization, transfer).await?.into();
-                return Ok(TransferApproval { transfer, earlier_approval: None });
+                let payout @ Payout { is_paid_by_file, .. } = self.execute_payout(authorization, transfer).await?;
+                return Ok(TransferApproval { transfer: payout.into(), earlier_approval: None, is_paid_by_file });
             }
         };
         if result.is_err() {
@@ -253,7 +254,11 @@ impl Transfers {
             let (_, decision) = self.storage.records.read(|connection| load_request(connection, request_number))?;
             select_transition(decision.as_ref(), RequestOutcome::Approved)?;
         }
-        result.map(|()| TransferApproval { transfer: request.transfer, earlier_approval: decision })
+        result.map(|()| TransferApproval {
+            transfer: request.transfer,
+            earlier_approval: decision,
+            is_paid_by_file: false,
+        })
     }
 
     /// Fails if the ledger shows that the transfer of `request` was made, or that another console is making it.

@@ -25,7 +25,12 @@ CREATE TABLE withdrawals (
     closing_sequence INTEGER
 ) STRICT;
 CREATE INDEX unpaid_withdrawals ON withdrawals (bank) WHERE closing_sequence IS NULL;
+
+-- For a payout that a pain.001 file pays: how many payout notes its withdrawal had when the payout was recorded.
+ALTER TABLE payouts ADD COLUMN file_note_count INTEGER;
 CREATE INDEX payouts_by_time ON payouts (created_ms);
+-- The periods of the exported files, none of which overlap.
+CREATE TABLE payout_files (end_ms INTEGER PRIMARY KEY, start_ms INTEGER NOT NULL) STRICT;
 
 -- For the role 'service': its scopes, between spaces. Its password_hash is the hash of its token.
 ALTER TABLE officers ADD COLUMN scopes TEXT NOT NULL DEFAULT '';
