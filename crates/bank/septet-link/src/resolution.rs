@@ -4,7 +4,6 @@ use std::{
     collections::BTreeMap,
     convert::Infallible,
     net::{IpAddr, SocketAddr},
-    sync::OnceLock,
     time::Duration,
 };
 
@@ -20,20 +19,19 @@ const MAX_ADDRESS_COUNT: usize = 8;
 
 type HostAddresses = BTreeMap<String, Vec<IpAddr>>;
 
-/// The results of the process that this one has replaced.
-static INHERITED_HOSTS: OnceLock<HostAddresses> = OnceLock::new();
+/// Each new client starts from these, because a committee change replaces a validator's clients within its process.
 static RESOLVED_HOSTS: Mutex<HostAddresses> = Mutex::new(BTreeMap::new());
 
 /// Returns the last addresses of each name that this process or a predecessor has resolved.
 pub fn list_resolved_hosts() -> HostAddresses {
-    let mut hosts = INHERITED_HOSTS.get().cloned().unwrap_or_default();
-    hosts.extend(RESOLVED_HOSTS.lock().clone());
-    hosts
+    RESOLVED_HOSTS.lock().clone()
 }
 
 /// Makes clients use a predecessor's [`list_resolved_hosts`] until their own lookups succeed.
-pub fn inherit_resolved_hosts(hosts: HostAddresses) {
-    INHERITED_HOSTS.get_or_init(|| hosts);
+pub fn inherit_resolved_hosts(mut hosts: HostAddresses) {
+    let mut resolved_hosts = RESOLVED_HOSTS.lock();
+    hosts.append(&mut resolved_hosts);
+    *resolved_hosts = hosts;
 }
 
 fn create_sockets(ips: &[IpAddr], port: u16) -> Vec<SocketAddr> {
@@ -43,7 +41,7 @@ fn create_sockets(ips: &[IpAddr], port: u16) -> Vec<SocketAddr> {
 /// The last known addresses of one server. The handshake authenticates the server, so a false answer only delays.
 pub(crate) struct AddressCache {
     address: PeerAddress,
-    /// `None` until the first lookup ends, unless addresses were inherited.
+    /// `None` until the first lookup ends, unless the name was resolved earlier.
     sockets: Watched<Option<Vec<SocketAddr>>>,
 }
 
@@ -52,7 +50,7 @@ impl AddressCache {
         let sockets = match &address {
             PeerAddress::Socket(socket) => Some(vec![*socket]),
             PeerAddress::Name(name, port) => {
-                INHERITED_HOSTS.get().and_then(|hosts| hosts.get(name.as_str())).map(|ips| create_sockets(ips, *port))
+                RESOLVED_HOSTS.lock().get(name.as_str()).map(|ips| create_sockets(ips, *port))
             }
         };
         Self { address, sockets: Watched::new(sockets) }
