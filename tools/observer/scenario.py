@@ -110,6 +110,14 @@ class Wallet:
         options = ["--account", self.account["address"], f"--reference={self.name}{reference_suffix}"]
         run_septet("customer", "deposit", f"--amount={DEPOSIT_AMOUNT}", *options)
 
+    def record_restore(self) -> Log:
+        """Restore the seed into a new directory, which all later commands use."""
+        seed_path = Path(f"{self.name}.seed")
+        seed_path.touch(0o600)
+        seed_path.write_text(self.account["seed_phrase"])
+        self.directory += "-restored"
+        return self.record_command("restore", f"--seed-file={seed_path}", "--network=net/network.json")
+
     def create_request(self, amount: int = 1) -> str:
         return str(self.run_command("request", f"--amount={amount}")["request"])
 
@@ -144,6 +152,7 @@ class Scenario:
         self.pay_with_absorptions()
         self.pay_after_freeze(freeze_root)
         self.restore_and_pay()
+        self.sync_late_and_restore()
 
     def pay_payee(self, command: str, earlier_log: Log | None = None) -> TimingTrial:
         """Ask which payment follows the requests of `earlier_log`, or else those of the payment's own command."""
@@ -218,6 +227,8 @@ class Scenario:
         trial = self.pay_payee(command := "pay after a killed pay")
         killed_payment = self.network.find_submitted_operation(submissions[0])
         self.trials.add_notes([HOST], command, "its payment", trial.payer_log, [killed_payment.state])
+        notes = self.payer.find_notes("registration", "deposit")
+        self.trials.add_notes([BANKS], command, "registration or deposit", trial.payer_log, notes)
         log = self.payer.record_command("sync")
         self.trials.add_notes([HOST], "sync after a killed pay", "sent payments", log, [killed_payment.state])
         self.trials.add_timing([BANKS], command, "the next payment", trial._replace(source=killed_payment))
@@ -235,14 +246,19 @@ class Scenario:
             if time.monotonic() > deadline:
                 raise RuntimeError(f"the freeze root is unchanged after {FREEZE_TIMEOUT_S} s")
             time.sleep(1)
-        self.pay_payee("pay after a freeze")
+        notes, log = self.payer.find_notes("sent")[-1:], self.pay_payee("pay after a freeze").payer_log
+        self.trials.add_notes([BANKS], "pay after a freeze", "previous payment", log, notes)
 
     def restore_and_pay(self) -> None:
-        seed_path, notes = Path(f"{self.payer.name}.seed"), self.payer.find_notes("sent")
-        seed_path.touch(0o600)
-        seed_path.write_text(self.payer.account["seed_phrase"])
-        self.payer.directory += "-restored"
-        log = self.payer.record_command("restore", f"--seed-file={seed_path}", "--network=net/network.json")
+        notes, log = self.payer.find_notes("sent"), self.payer.record_restore()
         self.trials.add_notes([BANKS, HOST], "restore", "sent payments", log, notes)
         log = self.pay_payee("restore, then pay", log).payer_log
         self.trials.add_notes([BANKS, HOST], "restore, then pay", "previous payment", log, notes[-1:])
+
+    def sync_late_and_restore(self) -> None:
+        """The payee has not synced since `wait_for_payment`."""
+        known_notes, log = self.payee.find_notes("received"), self.payee.record_command("sync")
+        payments = [self.network.find_payment(f"P{note.sequence}") for note in self.payee.find_notes("received")]
+        notes = [payment.output for payment in payments if payment.state not in known_notes]
+        self.trials.add_notes([BANKS], "late sync", "received payments", log, notes)
+        self.trials.add_notes([BANKS], "restore", "received payments", self.payee.record_restore(), notes)
