@@ -2,5 +2,5 @@
 
 pub use crate::log::{
     LogStatus, Record, VoteState,
-    segments::{SegmentWriter, decode_frames, encode_frame},
+    segments::{SEGMENT_SIZE, SegmentWriter, decode_frames, encode_frame},
 };

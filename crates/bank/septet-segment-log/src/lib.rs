@@ -150,6 +150,12 @@ impl<E: Environment> SegmentLog<E> {
         Ok(SegmentFile { index: next_index - 1, blob })
     }
 
+    /// Waits for the preallocation of the next segment, whose open file would make the next [`Self::open`] fail.
+    pub async fn close(self) {
+        // That call removes the segment, even if it is incomplete.
+        _ = OptionFuture::from(self.preallocation).await;
+    }
+
     async fn write_frame(&mut self, blob: Arc<E::Blob>, offset: usize, frame: Vec<u8>) -> Result<(), Error> {
         let end_offset = offset + frame.len();
         blob.write_at(offset as u64, frame, WriteOptions::SYNC).await?;

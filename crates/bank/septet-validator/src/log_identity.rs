@@ -29,6 +29,36 @@ pub async fn check_log_identity(context: impl Environment, data_directory: &Path
         let (mut writer, _) = LogWriter::open(context).await?;
         writer.get_log().change_state(VoteState::mark_outdated);
         writer.write_records().await?;
+        writer.close().await;
     }
     std::fs::write(&path, actual).and_then(|()| file.sync_all()).with_context(describe_failure)
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_runtime::Supervisor as _;
+    use septet_consensus::{LogStatus, fuzzing::SEGMENT_SIZE};
+
+    use super::*;
+
+    /// A frame in the second half of a segment starts the preallocation of the next segment.
+    #[test]
+    fn releases_the_segments_of_a_copied_log() {
+        let directory = tempfile::tempdir().unwrap();
+        let result = septet_link::run_without_signals(directory.path(), 2, async |context| {
+            let (mut writer, _) = LogWriter::open(context.child("original")).await?;
+            for status in [LogStatus::Halted { reason: " ".repeat(SEGMENT_SIZE / 2) }, LogStatus::Incomplete] {
+                writer.get_log().change_state(|state| state.status = status);
+                writer.write_records().await?;
+            }
+            writer.close().await;
+            for _ in 0..20 {
+                std::fs::write(directory.path().join(MARKER_NAME), "the identity of another file")?;
+                check_log_identity(context.child("identity"), directory.path()).await?;
+                LogWriter::open(context.child("validator")).await?;
+            }
+            Ok(())
+        });
+        result.unwrap();
+    }
 }

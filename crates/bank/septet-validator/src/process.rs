@@ -59,7 +59,9 @@ async fn change_log(
     let mut state = writer.get_log().read_state(VoteState::clone);
     change(&mut state)?;
     writer.get_log().change_state(|old_state| *old_state = state);
-    writer.write_records().await
+    writer.write_records().await?;
+    writer.close().await;
+    Ok(())
 }
 
 /// Declares that the consensus key has never voted. Only a log that began this way can vote on a new ledger.

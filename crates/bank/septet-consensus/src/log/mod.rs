@@ -319,7 +319,10 @@ impl<E: Environment> LogWriter<E> {
             };
             let (is_write_due, is_broadcast_due) = tokio::select! {
                 biased;
-                output = &mut stop => return Ok(output),
+                output = &mut stop => {
+                    self.close().await;
+                    return Ok(output);
+                }
                 () = &mut write_timer => (true, false),
                 Some(()) = OptionFuture::from(broadcast_timer.as_mut()) => (false, true),
                 () = self.log.0.wait_until(has_work) => (false, false),
@@ -359,6 +362,13 @@ impl<E: Environment> LogWriter<E> {
             self.removal = Some(self.context.child("removal").spawn(|_| removal));
         }
         Ok(())
+    }
+
+    /// Waits for the tasks that create and remove segments, so that this process can open the log again.
+    pub async fn close(self) {
+        // The next writer repeats a failed removal.
+        _ = OptionFuture::from(self.removal).await;
+        self.segments.close().await;
     }
 
     /// Returns the index below which segments are removed once the next frame has a copy of the state.

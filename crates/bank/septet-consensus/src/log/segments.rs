@@ -107,6 +107,11 @@ impl<E: Environment> SegmentWriter<E> {
         Ok(segment_index)
     }
 
+    /// See [`SegmentLog::close`].
+    pub async fn close(self) {
+        self.log.close().await;
+    }
+
     /// Returns a future that deletes the segments below `segment_index`, oldest first.
     pub fn remove_segments(&mut self, segment_index: u64) -> impl Future<Output = Result<(), Error>> + use<E> {
         let retained_indexes = self.segment_indexes.split_off(&segment_index);
