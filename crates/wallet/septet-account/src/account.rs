@@ -119,6 +119,8 @@ pub(crate) struct Progress {
     pub is_parallel: bool,
     pub other_attempts: OtherAttempts,
     pub may_lack_payments: bool,
+    /// See [`Input::RecordProvisionalGap`].
+    pub has_provisional_gap: bool,
     /// The block time until which an imported attempt of the first circuit can commit.
     pub first_circuit_expiry_ms: u64,
     /// A freeze has interrupted such an attempt, and its notes are unspent.
@@ -270,7 +272,7 @@ impl Account {
             unlocated_count: self.jobs.count_unlocated_outputs(),
             unread_output_count: self.jobs.count_unread_outputs(),
             job_count: self.jobs.count_jobs() + self.payments.list_unrecorded_aliases().len(),
-            may_lack_payments: self.progress.may_lack_payments,
+            may_lack_payments: self.progress.may_lack_payments || self.progress.has_provisional_gap,
             is_revoking: matches!(self.progress.other_attempts, OtherAttempts::ToRevoke | OtherAttempts::Revoking),
             is_restoring: self.progress.is_behind || !self.progress.is_imported,
         }
@@ -427,7 +429,11 @@ impl Account {
             Input::CheckNotices => self.notices.advance_lookups(step, self.settings.max_delay_ms),
             Input::MergeSnapshot(bytes) => snapshot::merge_snapshot(self, step, &bytes),
             Input::RecordGap => self.progress.may_lack_payments = true,
-            Input::RecordFullScan => self.progress.may_lack_payments = false,
+            Input::RecordProvisionalGap => self.progress.has_provisional_gap = true,
+            Input::ClearProvisionalGap => self.progress.has_provisional_gap = false,
+            Input::RecordFullScan => {
+                (self.progress.may_lack_payments, self.progress.has_provisional_gap) = (false, false)
+            }
             Input::RecordAccess => self.progress.access_time_ms = step.time_ms,
             Input::UpdateHolds { amounts, time_ms } => {
                 self.progress.holds.update_amounts(amounts, time_ms);

@@ -57,6 +57,10 @@ pub enum Input {
     MergeSnapshot(Vec<u8>),
     /// The mailboxes have lost messages that no snapshot covers.
     RecordGap,
+    /// One mailbox has lost such messages, and the driver has not yet read the other one.
+    RecordProvisionalGap,
+    /// The driver has passed all messages of a mailbox that has lost none.
+    ClearProvisionalGap,
     /// The driver has passed the account's outputs from a scan of the whole ledger.
     RecordFullScan,
     /// The account is not frozen, and has these amounts in a freeze list from block time `time_ms` or later. The wallet

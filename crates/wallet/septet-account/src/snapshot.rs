@@ -35,7 +35,7 @@ impl Account {
             positions: self.notes.list_positions(0).take(max_bytes).collect(),
             sequences: Vec::new(),
             announced_payments: Vec::new(),
-            may_lack_payments: self.progress.may_lack_payments,
+            may_lack_payments: self.progress.may_lack_payments || self.progress.has_provisional_gap,
         };
         for id in self.jobs.list_reads().take(max_bytes) {
             match id {

@@ -47,6 +47,8 @@ pub(crate) enum Key {
     ScannedStates,
     /// The lowest end of a search for states since that position was set.
     StateHorizon,
+    /// The host whose mailbox decides whether a gap at the other host has lost messages.
+    AwaitedHost,
 }
 
 impl Key {

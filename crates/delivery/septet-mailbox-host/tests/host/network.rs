@@ -59,7 +59,7 @@ pub struct Network {
     pub client: MailboxClient,
     /// The bytes of all bodies between the client and its relay.
     pub transferred_size: Arc<AtomicUsize>,
-    /// The owners' commands that the host with a forgery has answered.
+    /// The owners' commands that the hosts with a forgery have answered.
     pub owner_commands: watch::Receiver<Vec<OwnerCommand>>,
 }
 
@@ -93,20 +93,20 @@ impl Network {
         Self::start_with(&Handle::current(), None, |_| {}).await
     }
 
-    /// The hosts run on `host_runtime`, and start after `prepare_ledger`. The first one applies `forgery`.
+    /// The hosts run on `host_runtime`, and start after `prepare_ledger`. Each applies its element of `forgeries`, if any.
     pub async fn start_with(
         host_runtime: &Handle,
-        forgery: Option<Forgery>,
+        forgeries: impl IntoIterator<Item = Forgery>,
         prepare_ledger: impl FnOnce(&mut MockLedger),
     ) -> Self {
         let directory = tempfile::tempdir().unwrap();
-        let (mut forgery, (command_sender, owner_commands)) = (forgery, watch::channel(Vec::new()));
+        let (mut forgeries, (command_sender, owner_commands)) = (forgeries.into_iter(), watch::channel(Vec::new()));
         let hosts = HOST_NAMES.map(|name| {
             let (path, (server, mut url)) = (directory.path().join(name), {
                 let _guard = host_runtime.enter();
                 bind_server()
             });
-            let proxy = forgery.take().map(|forgery| {
+            let proxy = forgeries.next().map(|forgery| {
                 let (proxy_server, proxy_url) = bind_server();
                 let host_url = std::mem::replace(&mut url, proxy_url);
                 let command_sender = command_sender.clone();

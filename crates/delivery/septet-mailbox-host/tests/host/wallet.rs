@@ -1,19 +1,20 @@
-//! A wallet's network with two real hosts, of which the first can lie.
+//! A wallet's network with two real hosts, which can lie.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use septet_account::{Input, Keys, Notice, Request};
 use septet_crypto::{Amount, BankId, Note, Nullifier, encode};
 use septet_mailbox::{
-    Cursor, HostRequest as _, OwnerCommand, OwnerRequest, OwnerResponse, Page, Refusal, RefusalCode, WriteMessage,
+    Cursor, HostRequest as _, Message, OwnerCommand, OwnerKey, OwnerRequest, OwnerResponse, Page, Refusal, RefusalCode,
+    WriteMessage,
 };
-use septet_wallet_network::{Mail, Network as WalletNetwork, SharedNetwork};
+use septet_wallet_network::{ConnectionSettings, Mail, Network as WalletNetwork, SharedNetwork};
 use tokio::runtime::Handle;
 
 use crate::{
     delivery::create_receipt,
-    network::{Forgery, Network, change_response},
+    network::{Forgery, Network, TIMEOUT, change_response, wait_until},
 };
 
 type Records = std::collections::BTreeMap<Vec<u8>, Vec<u8>>;
@@ -37,13 +38,24 @@ fn save_changes(wallet: &WalletNetwork, records: &mut Records) {
     }
 }
 
+/// Returns a network, and the means to change the forgeries of its first `N` hosts.
+async fn start_network_with_forgeries<const N: usize>() -> (Network, impl Fn([Option<Forgery>; N])) {
+    let current = Arc::new(Mutex::new([const { None::<Forgery> }; N]));
+    let forgeries: [Forgery; N] = std::array::from_fn(|index| {
+        let current = current.clone();
+        Arc::new(move |path: &str, body: &mut Vec<u8>| {
+            let forgery = current.lock()[index].clone();
+            forgery.inspect(|forgery| forgery(path, body));
+        }) as Forgery
+    });
+    let network = Network::start_with(&Handle::current(), forgeries, |ledger| ledger.append_block(0..9, &[])).await;
+    (network, move |forgeries| *current.lock() = forgeries)
+}
+
 /// Returns a network, and the means to change the forgery of its first host.
 async fn start_network() -> (Network, impl Fn(Option<Forgery>)) {
-    let current = Arc::new(Mutex::new(None::<Forgery>));
-    let reader = current.clone();
-    let forgery: Forgery = Arc::new(move |path, body| reader.lock().iter().for_each(|forgery| forgery(path, body)));
-    let network = Network::start_with(&Handle::current(), Some(forgery), |ledger| ledger.append_block(0..9, &[])).await;
-    (network, move |forgery| *current.lock() = forgery)
+    let (network, set_forgeries) = start_network_with_forgeries().await;
+    (network, move |forgery| set_forgeries([forgery]))
 }
 
 fn forge_pages(change: impl Fn(&mut Page) + Send + Sync + 'static) -> Option<Forgery> {
@@ -56,9 +68,24 @@ fn forge_pages(change: impl Fn(&mut Page) + Send + Sync + 'static) -> Option<For
     }))
 }
 
+/// The host answers as after the loss of its disk.
+fn forge_empty_mailbox() -> Option<Forgery> {
+    forge_pages(|page| {
+        *page = Page { start: Cursor::default(), messages: Vec::new(), has_more: false, snapshot_version: 0 }
+    })
+}
+
+fn forge_invalid_responses() -> Option<Forgery> {
+    Some(Arc::new(|_: &str, body: &mut Vec<u8>| body.clear()))
+}
+
+fn create_note(amount: u64) -> Note {
+    let owner = create_keys(2).get_address().account_id;
+    Note { owner, amount: Amount(amount), is_registered: false, blinding: 2.into() }
+}
+
 async fn store_notice(payer: &WalletNetwork, amount: u64) {
-    let payee = create_keys(2).get_address();
-    let note = Note { owner: payee.account_id, amount: Amount(amount), is_registered: false, blinding: 2.into() };
+    let (payee, note) = (create_keys(2).get_address(), create_note(amount));
     let (nullifier, memo) = (Nullifier(amount.into()), Default::default());
     let notice = Notice { payee, note, nullifier, anchor_time_ms: 4, request_name: None, memo };
     payer.answer_request(Request::StoreNotice(notice.into())).await.unwrap();
@@ -76,7 +103,7 @@ fn list_amounts(inputs: &[Input]) -> std::collections::BTreeSet<u64> {
 async fn read_all_mail(wallet: &WalletNetwork) -> Vec<Input> {
     let mut all_inputs = Vec::new();
     loop {
-        let Mail { inputs, has_more, progress, .. } = wallet.read_mail().await.unwrap();
+        let Mail { inputs, has_more, progress, .. } = wallet.read_mail(false).await.unwrap();
         all_inputs.extend(inputs);
         wallet.accept_mail(progress);
         if !has_more {
@@ -90,7 +117,7 @@ async fn continues_from_its_records_and_merges_another_copy() {
     let ((network, _), mut records) = (start_network().await, Records::new());
     let (payer, payee) = (open_wallet(&network, 1, &records), open_wallet(&network, 2, &records));
     store_notice(&payer, 1).await;
-    assert_eq!(list_amounts(&payee.read_mail().await.unwrap().inputs), [1].into());
+    assert_eq!(list_amounts(&payee.read_mail(false).await.unwrap().inputs), [1].into());
     assert_eq!(list_amounts(&read_all_mail(&payee).await), [1].into(), "mail that was not accepted comes again");
     payee.store_snapshot(vec![7]).await.unwrap();
     save_changes(&payee, &mut records);
@@ -99,7 +126,7 @@ async fn continues_from_its_records_and_merges_another_copy() {
     assert!(read_all_mail(&payee).await.is_empty());
     assert_eq!(payee.get_shared().get_statistics().sum_traffic("relay/").request_count, 0, "the keys are stored");
 
-    let mail = open_wallet(&network, 2, &Records::new()).read_mail().await.unwrap();
+    let mail = open_wallet(&network, 2, &Records::new()).read_mail(false).await.unwrap();
     assert!(mail.has_other_copy);
     assert!(mail.inputs.iter().all(|input| matches!(input, Input::MergeSnapshot(content) if content == &[7])));
 }
@@ -114,7 +141,7 @@ async fn receives_from_the_other_host_whatever_one_claims() {
         forge_pages(|page| (page.start, page.messages) = (Cursor::default(), Vec::new())),
         forge_pages(|page| (page.start.index, page.snapshot_version) = (u64::MAX, u64::MAX)),
         forge_pages(|page| (page.messages, page.has_more) = (vec![vec![0; 256].try_into().unwrap()], true)),
-        Some(Arc::new(|_: &str, body: &mut Vec<u8>| body.clear()) as Forgery),
+        forge_invalid_responses(),
     ];
     for (amount, lie) in (1..).zip(lies) {
         set_forgery(lie);
@@ -127,13 +154,98 @@ async fn receives_from_the_other_host_whatever_one_claims() {
     }
 }
 
+/// Returns a payee that has a snapshot at both hosts, which also have an unread notice of the amount 1.
+async fn create_payee_with_unread_notice(network: &Network) -> WalletNetwork {
+    let settings = ConnectionSettings { timeout_seconds: TIMEOUT.as_secs() as u32, ..Default::default() };
+    let shared = SharedNetwork::new(network.file.clone().into(), settings).unwrap();
+    let payee = WalletNetwork::new(shared, create_keys(2), Records::new());
+    payee.store_snapshot(vec![7]).await.unwrap();
+    // A payer's wallet would not wait for the second host.
+    let (note, nullifier, memo) = (create_note(1), Nullifier(1.into()), String::new());
+    let notice =
+        Message::Notice(septet_mailbox::Notice { note, nullifier, anchor_time_ms: 4, request_tag: None, memo });
+    let key = create_keys(2).get_address().encryption_key;
+    let mut delivery = network.client.prepare_delivery(&key, &notice, &mut rand::rng()).unwrap();
+    network.client.deliver_message(&mut delivery, TIMEOUT).await.unwrap();
+    assert!(delivery.is_complete());
+    payee
+}
+
+fn list_gap_inputs(inputs: &[Input]) -> Vec<String> {
+    inputs.iter().map(|input| format!("{input:?}")).filter(|name| name.ends_with("Gap")).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn waits_for_a_slow_host_if_the_other_has_a_gap() {
+    let (network, set_forgeries) = start_network_with_forgeries().await;
+    let payee = create_payee_with_unread_notice(&network).await;
+    let delay_response = forge_pages(|_| tokio::task::block_in_place(|| std::thread::sleep(Duration::from_secs(2))));
+    set_forgeries([forge_empty_mailbox(), delay_response]);
+    let inputs = read_all_mail(&payee).await;
+    assert_eq!(list_amounts(&inputs), [1].into());
+    assert_eq!(list_gap_inputs(&inputs), ["ClearProvisionalGap"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn keeps_a_gap_provisional_until_the_other_host_answers() {
+    let (network, set_forgeries) = start_network_with_forgeries().await;
+    let payee = create_payee_with_unread_notice(&network).await;
+    let (empty, invalid) = (forge_empty_mailbox, forge_invalid_responses);
+    let steps = [
+        ([empty(), invalid()], Some("RecordProvisionalGap")),
+        ([None, invalid()], None),
+        ([invalid(), None], Some("ClearProvisionalGap")),
+        ([invalid(), None], None),
+        ([invalid(), empty()], Some("RecordProvisionalGap")),
+        ([empty(), invalid()], Some("RecordGap")),
+        ([invalid(), None], None),
+        ([empty(), empty()], Some("RecordGap")),
+    ];
+    for (index, (forgeries, expected)) in steps.into_iter().enumerate() {
+        set_forgeries(forgeries);
+        assert_eq!(list_gap_inputs(&read_all_mail(&payee).await), Vec::from_iter(expected), "step {index}");
+    }
+
+    // A shop syncs once, and then only listens.
+    set_forgeries([empty(), invalid()]);
+    assert_eq!(list_gap_inputs(&read_all_mail(&payee).await), ["RecordProvisionalGap"]);
+    set_forgeries([None, None]);
+    store_notice(&open_wallet(&network, 1, &Records::new()), 2).await;
+    let mut listener = payee.listen_for_mail(true);
+    let wait_for_gap_input = async {
+        loop {
+            let names = list_gap_inputs(&listener.wait_for_mail().await.inputs);
+            if !names.is_empty() {
+                return names;
+            }
+        }
+    };
+    assert_eq!(tokio::time::timeout(TIMEOUT, wait_for_gap_input).await.unwrap(), ["ClearProvisionalGap"]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn requires_a_snapshot_of_the_other_host_after_a_restore_from_an_empty_mailbox() {
+    let (network, set_forgeries) = start_network_with_forgeries().await;
+    create_payee_with_unread_notice(&network).await;
+    for (forgery, expected) in [(None, "ClearProvisionalGap"), (forge_empty_mailbox(), "RecordGap")] {
+        let (payee, mut records) = (open_wallet(&network, 2, &Records::new()), Records::new());
+        set_forgeries([forge_empty_mailbox(), forge_invalid_responses()]);
+        let mail = payee.read_mail(true).await.unwrap();
+        assert_eq!(list_gap_inputs(&mail.inputs), ["RecordProvisionalGap"]);
+        payee.accept_mail(mail.progress);
+        save_changes(&payee, &mut records);
+        set_forgeries([forge_invalid_responses(), forgery]);
+        assert_eq!(list_gap_inputs(&read_all_mail(&open_wallet(&network, 2, &records)).await), [expected]);
+    }
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn makes_no_long_poll_through_a_relay_on_a_busy_ledger() {
     let (mut network, _) = start_network().await;
     let [payer, payee] = [1, 2].map(|byte| open_wallet(&network, byte, &Records::new()));
     payee.prefetch_witness().await.unwrap();
     // The wallet takes the rate from two checkpoints that are at least this far apart.
-    tokio::time::sleep(std::time::Duration::from_millis(septet_ledger::execution::MIN_ANCHOR_INTERVAL_MS)).await;
+    tokio::time::sleep(Duration::from_millis(septet_ledger::execution::MIN_ANCHOR_INTERVAL_MS)).await;
     network.ledger.send_modify(|ledger| ledger.append_block(9..65_536, &[]));
     network.wait_for_context().await;
 
@@ -187,12 +299,12 @@ async fn repeats_a_receipt_with_the_same_bytes_until_both_hosts_have_it() {
     }
     set_forgery(None);
     let payer = open_wallet(&network, 1, &records);
-    crate::network::wait_until(async || {
+    wait_until(async || {
         payer.retry_deliveries().await;
         payer.count_pending_deliveries() == 0
     })
     .await;
-    let key = septet_mailbox::OwnerKey::new(create_keys(2).get_decryption_key().as_bytes());
+    let key = OwnerKey::new(create_keys(2).get_decryption_key().as_bytes());
     for session in network.client.open_sessions(&key).unwrap() {
         assert_eq!(session.read_messages(Cursor::default(), Default::default()).await.unwrap().messages.len(), 1);
     }

@@ -148,6 +148,24 @@ fn restores_notes_receipts_and_notices_from_a_snapshot() {
 }
 
 #[test]
+fn reports_a_provisional_gap_until_it_is_cleared() {
+    let mut world = create_world(Settings::default(), 100);
+    let steps = [
+        (Input::RecordProvisionalGap, true),
+        (Input::ClearProvisionalGap, false),
+        (Input::RecordProvisionalGap, true),
+        (Input::RecordFullScan, false),
+        (Input::RecordGap, true),
+        (Input::ClearProvisionalGap, true),
+    ];
+    for (index, (input, expected)) in steps.into_iter().enumerate() {
+        world.wallets[PAYEE].inputs.push(input);
+        world.run_until_idle();
+        assert_eq!(world.get_balance(PAYEE).may_lack_payments, expected, "step {index}");
+    }
+}
+
+#[test]
 fn finds_and_names_a_payment_from_the_seed_and_a_scan_alone() {
     let mut world = create_world(Settings::default(), 100);
     let request = pay_without_receipt(&mut world);

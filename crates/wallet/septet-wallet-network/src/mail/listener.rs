@@ -69,7 +69,13 @@ impl Network {
                 sleep(delay).await;
                 let wait_time = if is_periodic { Duration::ZERO } else { Duration::from_millis(MAX_WAIT_MS.into()) };
                 let start = Instant::now();
-                let page = network.read_consistently(|| network.read_page(&session, position, wait_time)).await.ok();
+                let mut page =
+                    network.read_consistently(|| network.read_page(&session, position, wait_time)).await.ok();
+                if let Some(page) = &mut page
+                    && let Some(resolution) = network.get_awaited_host().and_then(|host| host.resolve_gap(page))
+                {
+                    page.mail.end_provisional_gap(resolution);
+                }
                 let delay = match &page {
                     Some(page) if is_periodic && !page.mail.has_more => RELAYED_READ_INTERVAL,
                     Some(page) if !page.mail.inputs.is_empty() => Duration::ZERO,
@@ -109,7 +115,7 @@ impl MailListener {
             }
             let is_outage = self.failures.iter().all(|has_failed| *has_failed);
             if is_outage && Instant::now() >= self.fallback_time {
-                let result = self.network.read_mail().await;
+                let result = self.network.read_mail(false).await;
                 let has_more = result.as_ref().is_ok_and(|mail| mail.has_more);
                 self.fallback_time = Instant::now() + if has_more { Duration::ZERO } else { FALLBACK_INTERVAL };
                 if self.polls.is_empty() {

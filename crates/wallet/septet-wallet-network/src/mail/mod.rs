@@ -1,11 +1,13 @@
 //! Reads the account's two mailboxes, and keeps its snapshots there.
 
+mod gaps;
 mod listener;
 mod page;
 
 pub use listener::MailListener;
 pub(crate) use page::PageRuns;
 
+use self::{gaps::AwaitedHost, page::Page};
 use crate::lookups::RequestLookups;
 use crate::records::Key;
 use crate::{Network, NetworkError, Result};
@@ -39,8 +41,6 @@ pub struct Mail {
     pub has_more: bool,
     /// Whether a host has a snapshot that this copy of the wallet had not seen, so that another copy may have paid.
     pub has_other_copy: bool,
-    /// Whether the hosts have answered, and none has a snapshot. A restore then lacks all that they may have lost.
-    pub lacks_snapshot: bool,
     /// The argument of [`Network::accept_mail`].
     pub progress: MailProgress,
 }
@@ -49,6 +49,8 @@ pub struct Mail {
 #[derive(Debug, Default)]
 pub struct MailProgress {
     mailboxes: Vec<(String, MailboxPosition)>,
+    /// The new value of [`Key::AwaitedHost`], if it changes.
+    awaited_host: Option<Option<AwaitedHost>>,
     /// The newest restart that the following positions reflect.
     restart_time_ms: u64,
     pub(crate) public_notes_end: Option<u64>,
@@ -128,7 +130,8 @@ impl Network {
     /// Returns one page of each mailbox, from where the last accepted mail ended.
     ///
     /// If no host answers, it searches the ledger's outputs instead, unless it has missed too many of them.
-    pub async fn read_mail(&self) -> Result<Mail> {
+    /// With `expects_snapshot`, as in a restore, a mailbox without a snapshot may have lost any message.
+    pub async fn read_mail(&self, expects_snapshot: bool) -> Result<Mail> {
         self.read_mail_consistently(|| async {
             if self.shared.get_hosts().is_err() {
                 self.shared.refresh_directory().await?;
@@ -138,7 +141,7 @@ impl Network {
                     NetworkError::Unavailable(format!("no mailbox host answers, and the banks do not suffice: {cause}"))
                 })
             };
-            self.shared.read_with_fallback(PAGE_ALLOWANCE, |_| self.read_mailboxes(), scan).await
+            self.shared.read_with_fallback(PAGE_ALLOWANCE, |_| self.read_mailboxes(expects_snapshot), scan).await
         })
         .await
     }
@@ -152,7 +155,7 @@ impl Network {
         Ok(Mail { inputs, has_more: end < note_count, progress, ..Mail::default() })
     }
 
-    async fn read_mailboxes(&self) -> Result<Mail> {
+    async fn read_mailboxes(&self, expects_snapshot: bool) -> Result<Mail> {
         let (sessions, relays) = (self.open_sessions()?, self.shared.get_relays().expect("hosts need relays"));
         let read_page = async |session: &OwnerSession| {
             let (host, position) = (session.get_host_name(), self.get_mailbox_record(session.get_host_name()).position);
@@ -161,7 +164,9 @@ impl Network {
         let mut silent_hosts =
             Vec::from_iter(sessions.iter().map(|session| GatewayId::Host(session.get_host_name().into())));
         let mut reads = FuturesUnordered::from_iter(sessions.iter().map(read_page));
-        let (mut pages, mut deadline) = (Vec::new(), Instant::now() + self.shared.get_timeout());
+        let (start, awaited_host) = (Instant::now(), self.get_awaited_host().map(|host| GatewayId::Host(host.name)));
+        let (mut pages, mut deadline) = (Vec::<Page>::new(), start + self.shared.get_timeout());
+        let hosts = [0, 1].map(|index| sessions[index].get_host_name());
         let mut error = NetworkError::from_unavailable("no host of the account has answered in time");
         while let Ok(Some((host, result))) = timeout_at(deadline, reads.next()).await {
             silent_hosts.retain(|other| *other != host);
@@ -170,19 +175,21 @@ impl Network {
                 Err(cause) => error = cause,
             }
             if !pages.is_empty() {
-                let is_suspected = silent_hosts.iter().all(|host| relays.is_suspected(host));
+                let is_suspected =
+                    silent_hosts.iter().all(|host| relays.is_suspected(host) && awaited_host.as_ref() != Some(host));
                 let factor = if is_suspected { SUSPECTED_STRAGGLER_DELAY_FACTOR } else { STRAGGLER_DELAY_FACTOR };
                 deadline = Instant::now() + relays.get_hedge_delay() * factor;
+                if pages.iter().all(|page| page.is_incomplete(expects_snapshot)) {
+                    // Only a silent host can have the missing messages. The caller's timeout must not precede this one.
+                    deadline = deadline.max(start + self.shared.get_timeout() / 2);
+                }
             }
         }
         silent_hosts.into_iter().for_each(|host| relays.record_failure(host));
         if pages.is_empty() {
             return Err(error);
         }
-        let mut mail = Mail::default();
-        // One host's complete record makes up for the other's gap.
-        mail.inputs.extend(pages.iter().all(|page| page.has_gap).then_some(Input::RecordGap));
-        mail.lacks_snapshot = pages.iter().all(|page| page.position.snapshot_version == 0);
+        let mut mail = self.evaluate_gaps(&pages, hosts, expects_snapshot);
         pages.into_iter().for_each(|page| mail.append_mail(page.mail));
         Ok(mail)
     }
@@ -195,6 +202,11 @@ impl Network {
                 let snapshot_version = position.snapshot_version.max(record.position.snapshot_version);
                 record.position = MailboxPosition { snapshot_version, ..position };
             });
+        }
+        match progress.awaited_host {
+            Some(Some(host)) => self.lock_records().set_value(Key::AwaitedHost, &host),
+            Some(None) => self.lock_records().delete_value(&Key::AwaitedHost),
+            None => {}
         }
         if progress.restart_time_ms == self.get_restart_time_ms() {
             let mut records = self.lock_records();
@@ -209,7 +221,12 @@ impl Network {
     /// It succeeds if one host has stored it. A host with another copy's newer snapshot changes nothing.
     pub fn store_snapshot(&self, content: Vec<u8>) -> impl Future<Output = Result<()>> + use<> {
         let add_position = |session: OwnerSession| (self.get_mailbox_record(session.get_host_name()).position, session);
-        let sessions = self.open_sessions().map(|sessions| Vec::from_iter(sessions.into_iter().map(add_position)));
+        // A new snapshot would hide that the awaited host has lost its last one.
+        let awaited_host = self.get_awaited_host().map(|host| host.name);
+        let is_updated = |session: &OwnerSession| awaited_host.as_deref() != Some(session.get_host_name());
+        let sessions = self
+            .open_sessions()
+            .map(|sessions| Vec::from_iter(sessions.into_iter().filter(is_updated).map(add_position)));
         let (network, content) = (self.clone(), Snapshot { version: 0, content: content.into() });
         async move {
             let relays = network.shared.get_relays();

@@ -15,10 +15,18 @@ use std::time::Duration;
 const MAX_FRUITLESS_PAGES: usize = 64;
 
 pub(super) struct Page {
+    pub host: String,
     pub mail: Mail,
     pub position: MailboxPosition,
     /// Whether the host lacks messages that neither this copy nor a snapshot has.
-    pub has_gap: bool,
+    has_gap: bool,
+}
+
+impl Page {
+    /// Returns whether only the other host can have some messages. See [`Network::read_mail`] for `expects_snapshot`.
+    pub fn is_incomplete(&self, expects_snapshot: bool) -> bool {
+        self.has_gap || expects_snapshot && self.position.snapshot_version == 0
+    }
 }
 
 /// For each host that announces more, the payments in its consecutive pages and the number of pages without a new one.
@@ -74,7 +82,7 @@ impl Network {
         mail.has_more = self.state.page_runs.lock().continue_run(host, &mail.inputs, inbox.has_more);
         let position = MailboxPosition { cursor: inbox.cursor, snapshot_version };
         mail.progress.mailboxes.push((host.to_owned(), position));
-        Ok(Page { mail, position, has_gap })
+        Ok(Page { host: host.to_owned(), mail, position, has_gap })
     }
 
     fn convert_notice(&self, notice: Notice) -> Option<Input> {

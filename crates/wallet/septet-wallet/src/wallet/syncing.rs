@@ -55,7 +55,6 @@ impl Draft<'_> {
         self.store.state.is_snapshot_outdated |= !mail.inputs.is_empty();
         self.store.state.may_lack_operations |= mail.has_other_copy;
         self.inputs.extend(mail.inputs);
-        self.inputs.extend((mail.lacks_snapshot && !self.store.state.is_complete).then_some(Input::RecordGap));
         self.inputs.push(Input::RecordAccess);
         self.engine.network.accept_mail(mail.progress);
         mail.has_more
@@ -248,7 +247,8 @@ impl Wallet {
         let (time_ms, note_count) = self.read_context().await?;
         engine.import_first_circuit(options).await?;
         let read_mailboxes = async {
-            self.receive_mail(|| engine.network.read_mail()).await?;
+            let is_restore = engine.read_store(|store| Ok(!store.state.is_complete)).await?;
+            self.receive_mail(|| engine.network.read_mail(is_restore)).await?;
             // A listener receives the receipts that are still on their way, and has time to wait for overdue ones.
             if !is_listening {
                 self.apply_input(Input::CheckNotices).await?;
