@@ -171,6 +171,23 @@ async fn recovers_the_payments_that_hosts_have_lost() {
     assert_eq!(payee.restore_from_seed().await["balance"]["available"], "7.00");
     let reference = pay_amount("8").await;
     assert_eq!((payee.sync_references().await, payee.sync_balance().await), (vec![reference], "15.00".to_owned()));
+
+    // One host has lost a payment while the other fails. No scan is needed once that one answers.
+    pay_amount("16").await;
+    payer.sync_balance().await;
+    network.wipe_hosts(selectors[0]).await;
+    let sync_without_scan = async || {
+        let balance = payee.run_command(&["sync", "--max-scan-count", "0"]).await["balance"].take();
+        (get_text(&balance["available"]), balance["unscanned_count"] != 0)
+    };
+    payee.gateways.set_host_policy(|request| {
+        if request.host_name == "host-2" { HostBehavior::Fail } else { HostBehavior::Forward }
+    });
+    let (available, has_warning) = sync_without_scan().await;
+    // On a slow machine, the wallet can search at the banks before the first host answers.
+    assert!(has_warning || available == "31.00", "{available}");
+    payee.forward_requests();
+    wait_until("the warning ends", async || sync_without_scan().await == ("31.00".to_owned(), false)).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
