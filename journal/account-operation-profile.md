@@ -30,6 +30,23 @@ In each series, `fa8179a` and the new version ran the short job alternately. The
 `fa8179a` is overloaded here, and its figures include the work on payments that it never settled. In the [full job](avx2-backend.md#the-main-job) it took about 3,500 us in all, not 3,700.
 The p99 of 300 ms is missed in both phases with faults, and so is the reveal in 4 s.
 
+## On a busy host
+
+The full main job's p99 before the faults was 338 to 535 ms at `08840828`. At `6b253f1b`, on an idle host, it was 257 to 264 ms, then 292 to 390 with two banks down, and 397 to 668 during the recovery.
+To separate the code from the host, `6b253f1b` and `6cebbaa4` ran alternately on one 32-core AMD EPYC (Zen 3, AVX2), with `--preload-scale 0.01 --duration-scale 0.4`. No run had a violation.
+
+| Three runs each | `6b253f1b` | `6cebbaa4` |
+|---|--:|--:|
+| p50 before the faults, ms | 164, 210, 306 | 175, 177, 294 |
+| p99 before the faults, ms | 272, 356, 537 | 300, 289, 493 |
+| p99 with two banks down, ms | 381, 710, 428 | 377, 561, 570 |
+| p99 while they recover, ms | 237, 771, 303 | 229, 553, 400 |
+| CPU per payment, all workers, us | 1,755, 1,766, 1,746 | 1,750, 1,753, 1,749 |
+| The same for the validators | 599, 582, 582 | 604, 602, 604 |
+
+The older commit has the same spread, so the host explains the higher latency. In its first run the virtual cores waited 1 s for the host in all, and in the others 234 and 156 s.
+The validators take about 3% more CPU time. This noise would hide a difference of some tens of milliseconds, and the runs would not show one that needs the full size.
+
 ## Profile
 
 These are us per payment and bank before any fault, from `perf record -e cpu-clock -g` in one run of each series. The host was busy during the first. Blocks

@@ -44,5 +44,7 @@ This is one run of a build at optimization level 1, on an AMD EPYC (Zen 5) with 
 | 27,000 holds | 0.8 s | 2.7 s | 5.3 s |
 | 22,000 seizures | 74 s | 170 s | 172 s |
 
+In one release run of `6cebbaa4` on 32 Zen 3 cores, those times were 0.3, 1.1 and 1.9 s for the holds, and 22, 51 and 52 s for the seizures.
+
 The proposer decrypts the balances before it stores the draft, and the other six consoles do so together afterwards. That cost grows with the months for which the accounts have existed, which this run does not show.
 A routine hold also waits for up to ten minutes if another has just taken effect.

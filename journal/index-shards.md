@@ -38,6 +38,21 @@ All 7,267 payments committed, the longest commit gap was 778 ms, and the checker
 
 The history check ran for 150 s with two or three shard machines per bank, through five power losses and two losses of one machine at every bank. None of its 72 rules was violated.
 
+## Failed runs on one machine
+
+Both are single runs of `shard-failures.toml` with release builds and simulated proofs, on a 32-core AMD EPYC without IFMA. The virtual cores waited long for their host during both.
+Each cell has the goodput per second, and then p50 and p99 in ms. The only violated rule was `unsettled_payment`, 63,136 and 18,859 times.
+
+| Phase | 6,000/s, `08840828` | 2,400/s, `6cebbaa4` |
+|---|--:|--:|
+| No fault | 4,582; 3,281; infinite | 2,391; 120; 159 |
+| A killed machine | 3,788; 8,766; infinite | 2,365; 277; 663 |
+| A paused machine | 4,706; 6,045; infinite | 2,314; 914; 2,014 |
+| A machine returns with an empty disk | 1,869; infinite; infinite | 1,297; 8,602; infinite |
+
+The first run was overloaded before any fault. The second was not, and kept up with a killed and with a paused machine. It fell behind when all seven banks refilled an empty machine at once, on the same cores and disk.
+We have not established whether the refill delays lookups in itself, or only exhausts the shared machine. Over the second run, a payment took 2.2 ms of CPU time in the validators and 2.1 ms in the shard machines.
+
 ## Not done
 
 - A lookup adds one round trip to each block's preparation, and one to each worker's check. Neither overlaps with other work yet.
