@@ -32,6 +32,10 @@ That read costs three banks a scan of a window, so a busy ledger must rarely nee
 fetched a tile at once, and `pay` fetched a second context and a second tile after its result. At 3,000 operations/s those leaves exist within 43 ms, so the wait is at most one more anchor, and the payee's receipt leaves before it.
 Below 256 operations/s there is no wait, and the banks have time for the read.
 
+That read first used the table `Notes`, whose rows come from entries. A window with one archived entry then stopped a payment during an outage of the archives, which `tag_wait_misses_payment_in_archive_outage` showed.
+A witness now reads `Paths`, which has the same windows and shares but empty rows, so banks need only tiles. They learn that the read is for a path, but not which.
+One dependency remains: a group of several windows is divided into covers by the times of its boundary entries, which `Outputs` takes from the archive if they are old enough.
+
 The position of a killed payment now comes from the banks that have just been asked for its nullifier. Its tile would have shown a host the owner of that payment, in a sync.
 
 `check_tiles` in the wallet's privacy tests holds a submission back, and counts the tiles before it.

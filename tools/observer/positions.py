@@ -137,5 +137,8 @@ class Session:
                 self.add_lookup(Bucket(0, 0, start, end))
             case 7:  # Operations
                 self.add_window(Bucket(0, 0, reader.read_integer(8), reader.read_integer(8)))
+            case 8:  # Paths
+                self.add_window(Bucket(0, 0, reader.read_integer(8), reader.read_integer(8)))
+                self.add_bound(reader.read_integer(8))
             case variant:
-                raise ValueError(f"table variant is {variant}, expected 0 to 7")
+                raise ValueError(f"table variant is {variant}, expected 0 to 8")

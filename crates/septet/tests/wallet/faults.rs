@@ -232,6 +232,7 @@ async fn answers_or_refuses_any_read() {
         let bucket = GetBucket { prefix, prefix_bits, positions: positions.clone() };
         let table = match index % 6 {
             0 => Table::Keys(bucket),
+            1 if rand::random() => Table::Paths { positions, note_count: draw_value() },
             1 => Table::Notes { bucket, note_count: draw_value() },
             2 if rand::random() => Table::Operations { positions },
             2 => Table::Outputs { positions },

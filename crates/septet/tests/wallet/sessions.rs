@@ -18,7 +18,7 @@ use tokio::net::TcpListener;
 pub const WITHDRAW: [&str; 5] = ["withdraw", "--amount", "1", "--beneficiary", "DE02120300000000202051"];
 
 pub fn is_window(table: &Table) -> bool {
-    matches!(table, Table::Notes { bucket, .. } if bucket.prefix_bits == 0)
+    matches!(table, Table::Notes { bucket, .. } if bucket.prefix_bits == 0) || matches!(table, Table::Paths { .. })
 }
 
 impl User {

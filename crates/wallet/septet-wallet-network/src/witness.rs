@@ -159,9 +159,9 @@ impl Network {
         };
         let missing = Vec::from_iter(BTreeSet::from_iter(positions.iter().copied().filter(lacks_lowest_nodes)));
         if !missing.is_empty() {
-            let notes =
-                self.shared.create_bank_session().fetch_notes(&anchor, context.get_frontier(), &missing, None).await?;
-            missing.iter().for_each(|&position| self.store_path(position, &notes.nodes, anchor.note_count));
+            let nodes =
+                self.shared.create_bank_session().fetch_note_paths(&anchor, context.get_frontier(), &missing).await?;
+            missing.iter().for_each(|&position| self.store_path(position, &nodes, anchor.note_count));
         }
         self.fetch_paths(context, positions).await
     }
@@ -179,7 +179,7 @@ impl Network {
             let missing = known_nodes.iter().filter(|known| compute_witness(known).is_none());
             let missing = Vec::from_iter(BTreeSet::from_iter(missing.map(|(position, _)| *position)));
             let banks = self.shared.create_bank_session();
-            let nodes = banks.fetch_notes(&anchor, context.get_frontier(), &missing, None).await?.nodes;
+            let nodes = banks.fetch_note_paths(&anchor, context.get_frontier(), &missing).await?;
             let complete_witness =
                 |known| compute_witness(known).or_else(|| context.compute_leaf_witness(&nodes, known.0));
             let witnesses = known_nodes.iter().map(complete_witness).collect::<Option<Vec<_>>>();

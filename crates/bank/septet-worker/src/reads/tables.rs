@@ -6,7 +6,7 @@ use futures::future::try_join;
 use septet_api::{
     ApiError, ErrorCode,
     reads::{
-        ChangeRow, DirectoryLayout, MAX_PUBLIC_ROWS, RowChunk, RowTable, Share, Table, TableAnswer, TableRead,
+        ChangeRow, DirectoryLayout, MAX_PUBLIC_ROWS, RowChunk, RowTable, Share, Table, TableAnswer, TableRead, TileSet,
         list_common_nodes,
     },
 };
@@ -30,6 +30,26 @@ pub(super) fn compute_answer(table: &RowTable, shares: &[Share]) -> TableAnswer 
     create_answer(table, table.compute_results(shares))
 }
 
+/// Like [`compute_answer`], with the paths of the rows' `positions`, which are within `range`.
+fn compute_path_answer(
+    table: &RowTable,
+    tiles: &TileSet,
+    range: &Range<u64>,
+    positions: &[u64],
+    note_count: u64,
+    shares: &[Share],
+) -> TableAnswer {
+    let compute_path = |share: &Share| {
+        let selected = share.list_rows(positions.len()).into_iter().map(|index| positions[index as usize]);
+        tiles.compute_result(range, selected.collect())
+    };
+    TableAnswer {
+        common_nodes: tiles.get_nodes(&list_common_nodes(range, note_count)),
+        paths: shares.iter().map(compute_path).collect(),
+        ..compute_answer(table, shares)
+    }
+}
+
 /// Returns whether the ledger at `checkpoint` holds all of `table`.
 fn is_certified(table: &Table, checkpoint: &Checkpoint) -> bool {
     match table {
@@ -37,7 +57,7 @@ fn is_certified(table: &Table, checkpoint: &Checkpoint) -> bool {
         | Table::Directory(DirectoryLayout { positions, .. })
         | Table::Outputs { positions }
         | Table::Operations { positions } => positions.end <= checkpoint.note_count,
-        Table::Notes { note_count, .. } => *note_count <= checkpoint.note_count,
+        Table::Notes { note_count, .. } | Table::Paths { note_count, .. } => *note_count <= checkpoint.note_count,
         Table::Change { sequence, .. } => sequence.0 < checkpoint.entry_count,
         Table::FreezeUpdate { .. } | Table::FreezeExcerpt(_) => true,
     }
@@ -61,6 +81,7 @@ impl<E: Environment> Worker<E> {
             Table::Keys(bucket) => return self.answer_public_keys(bucket, shares).await,
             Table::Directory(layout) => return self.answer_directory(layout, shares).await,
             Table::Notes { bucket, note_count } => return self.answer_notes(bucket, note_count, shares).await,
+            Table::Paths { positions, note_count } => return self.answer_paths(positions, note_count, shares).await,
             Table::Operations { positions } => return self.answer_operations(positions, shares).await,
             Table::Outputs { positions } => (sync_permits.acquire().await, self.load_outputs(positions).await?),
             Table::Change { sequence, since_note_count, awaits_subtree } => {
@@ -100,16 +121,24 @@ impl<E: Environment> Worker<E> {
             let tiles = self.load_tiles([&positions[..], &[range.start]].concat(), note_count).await?;
             (self.run_computation(move || RowTable::from_rows(entries.iter().map(encode))).await, positions, tiles)
         };
+        let compute = move || compute_path_answer(&table, &tiles, &range, &positions, note_count, &shares);
+        Ok(self.run_computation(compute).await)
+    }
+
+    async fn answer_paths(
+        &self,
+        window: Range<u64>,
+        note_count: u64,
+        shares: Vec<Share>,
+    ) -> Result<TableAnswer, ApiError> {
+        let _permit = self.reads.sync_permits.acquire().await;
+        let tiles = self.load_tiles(window.clone().step_by(TILE_WIDTH), note_count).await?;
         let compute = move || {
-            let compute_path = |share: &Share| {
-                let selected = share.list_rows(positions.len()).into_iter().map(|index| positions[index as usize]);
-                tiles.compute_result(&range, selected.collect())
-            };
-            TableAnswer {
-                common_nodes: tiles.get_nodes(&list_common_nodes(&range, note_count)),
-                paths: shares.iter().map(compute_path).collect(),
-                ..compute_answer(&table, &shares)
-            }
+            let positions = Vec::from_iter(window.clone());
+            let create_chunk = |row_count| Arc::new(RowChunk::new(vec![Vec::new(); row_count]));
+            let mut chunks = vec![create_chunk(RowChunk::SIZE); positions.len() / RowChunk::SIZE];
+            chunks.extend(Some(positions.len() % RowChunk::SIZE).filter(|&count| count > 0).map(create_chunk));
+            compute_path_answer(&RowTable::from_chunks(chunks), &tiles, &window, &positions, note_count, &shares)
         };
         Ok(self.run_computation(compute).await)
     }

@@ -122,6 +122,8 @@ pub enum Table {
     Directory(DirectoryLayout),
     /// One row for each two positions of a window: the `PositionedOperation` whose first leaf is at either, or no bytes.
     Operations { positions: Range<u64> },
+    /// Like [`Self::Notes`] for a window, but with empty rows, so that a bank needs no archived entry.
+    Paths { positions: Range<u64>, note_count: u64 },
 }
 
 /// Where a payment's outputs are, and what their paths need.
@@ -162,9 +164,9 @@ pub struct TableAnswer {
     pub root: Digest,
     /// For each share, the XOR of the selected rows with their paths to `root`.
     pub rows: Vec<Vec<u8>>,
-    /// For [`Table::Notes`], the nodes of [`list_common_nodes`].
+    /// For [`Table::Notes`] and [`Table::Paths`], the nodes of [`list_common_nodes`].
     pub common_nodes: Vec<FieldElement>,
-    /// For [`Table::Notes`] and each share, the XOR of the selected notes' paths below those nodes.
+    /// For those tables and each share, the XOR of the selected notes' paths below those nodes.
     pub paths: Vec<Vec<u8>>,
 }
 
@@ -193,6 +195,7 @@ impl ReadRequest {
                 Table::Directory(DirectoryLayout { slot_bits: 1.., .. })
                     | Table::Notes { .. }
                     | Table::Operations { .. }
+                    | Table::Paths { .. }
             );
             let max_count = if has_many_rows { MAX_SHARES } else { 1 };
             let count = shares.len();
@@ -242,6 +245,11 @@ impl Table {
                     format!("positions are {start}..{end}, expected a window")
                 })
             }
+            Self::Paths { positions: positions @ Range { start, end }, note_count } => {
+                require_valid(start < end && end <= note_count && *positions == get_window(*start, *note_count), || {
+                    format!("positions are {start}..{end}, expected a window among {note_count} notes")
+                })
+            }
             Self::Change { since_note_count, .. } => {
                 require_valid(*since_note_count > 0, || "since_note_count is 0, expected at least 1".to_owned())
             }
@@ -285,6 +293,7 @@ mod tests {
             (Table::Operations { positions: 0..40_960 }, 1, 1, "expected a window"),
             (Table::Operations { positions: 2..20_482 }, 1, 1, "expected a window"),
             (Table::Operations { positions: u64::MAX - 1..u64::MAX }, 1, 1, "expected a window"),
+            (Table::Paths { positions: 0..20_480, note_count: 30_000 }, 1, 1, "expected a window"),
             (excerpt, 1, 2, "not the only table"),
         ];
         for (table, share_count, table_count, expected) in cases {

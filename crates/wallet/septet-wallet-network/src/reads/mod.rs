@@ -128,7 +128,8 @@ impl Selection {
 
     fn combine_answers(&self, answers: [&TableAnswer; SHARE_COUNT]) -> Result<Rows, ClientError> {
         let [first, ..] = answers;
-        let path_count = if matches!(self.table, Table::Notes { .. }) { self.row_indexes.len() } else { 0 };
+        let path_count =
+            if matches!(self.table, Table::Notes { .. } | Table::Paths { .. }) { self.row_indexes.len() } else { 0 };
         let is_consistent = |answer: &&TableAnswer| {
             (answer.root, &answer.common_nodes, answer.rows.len(), answer.paths.len())
                 == (first.root, &first.common_nodes, self.row_indexes.len(), path_count)

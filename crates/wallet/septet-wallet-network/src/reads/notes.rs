@@ -99,13 +99,13 @@ fn verify_path(
 
 /// Selects the row of each of `positions` in `window`. A position of another window selects the row at its offset, so
 /// that all full windows can take the same shares.
-fn select_window_rows(window: Range<u64>, note_count: u64, positions: &[u64], row_set: RowSet) -> Selection {
+fn select_window_rows(window: Range<u64>, table: Table, positions: &[u64], row_set: RowSet) -> Selection {
     let get_offset =
         |position: &u64| if window.contains(position) { position - window.start } else { position % WINDOW_SIZE };
     let row_count = (window.end - window.start) as usize;
     Selection {
         row_indexes: positions.iter().map(|position| get_offset(position) as usize).collect(),
-        table: Table::Notes { bucket: GetBucket { prefix: 0, prefix_bits: 0, positions: window }, note_count },
+        table,
         row_count,
         allowance: WINDOW_ROW_ALLOWANCE * row_count as u32,
         row_set: Some(row_set),
@@ -124,6 +124,32 @@ impl Banks {
         positions: &[u64],
         cover_start: Option<u64>,
     ) -> Result<Notes> {
+        let create_table = |positions, note_count| Table::Notes {
+            bucket: GetBucket { prefix: 0, prefix_bits: 0, positions },
+            note_count,
+        };
+        self.read_covers(anchor, tree, positions, cover_start, create_table).await
+    }
+
+    /// Like [`Self::fetch_notes`], but returns only the paths, for which banks need no archived entry of a window.
+    pub(crate) async fn fetch_note_paths(
+        &self,
+        anchor: &Anchor,
+        tree: &PartialNoteTree,
+        positions: &[u64],
+    ) -> Result<PartialNoteTree> {
+        let create_table = |positions, note_count| Table::Paths { positions, note_count };
+        Ok(self.read_covers(anchor, tree, positions, None, create_table).await?.nodes)
+    }
+
+    async fn read_covers(
+        &self,
+        anchor: &Anchor,
+        tree: &PartialNoteTree,
+        positions: &[u64],
+        cover_start: Option<u64>,
+        create_table: fn(Range<u64>, u64) -> Table,
+    ) -> Result<Notes> {
         let note_count = anchor.note_count;
         let cover_start = cover_start.filter(|_| !positions.is_empty());
         let mut covers = self.fetch_covers(cover_start.as_ref().map_or(positions, from_ref), note_count).await?;
@@ -134,7 +160,14 @@ impl Banks {
         for cover in covers {
             let end_index = positions.partition_point(|&position| position < cover.end);
             for chunk in positions[first_index..end_index].chunks(MAX_NOTES_PER_SELECTION) {
-                let select_rows = |window| select_window_rows(window, note_count, chunk, RowSet::Offsets(first_index));
+                let select_rows = |window: Range<u64>| {
+                    select_window_rows(
+                        window.clone(),
+                        create_table(window, note_count),
+                        chunk,
+                        RowSet::Offsets(first_index),
+                    )
+                };
                 selections.extend(list_windows(&cover, note_count).into_iter().map(select_rows));
                 first_index += chunk.len();
             }
@@ -169,14 +202,16 @@ impl Banks {
     ) -> Result<Notes> {
         let frontier = tree.extract_paths(&[], anchor.note_count);
         let decode = |index: usize, Rows { rows, common_nodes, paths }| {
-            let Selection { table: Table::Notes { bucket, .. }, row_indexes, .. } = &selections[index] else {
+            let Selection { table, row_indexes, .. } = &selections[index];
+            let (Table::Notes { bucket: GetBucket { positions, .. }, .. } | Table::Paths { positions, .. }) = table
+            else {
                 unreachable!("the selections are of notes")
             };
-            let mut tree = create_tree(list_common_nodes(&bucket.positions, anchor.note_count), &common_nodes)?;
+            let mut tree = create_tree(list_common_nodes(positions, anchor.note_count), &common_nodes)?;
             tree.merge_nodes(frontier.clone());
             let decode_note = |((row, path), &row_index): ((Vec<u8>, Vec<u8>), &usize)| {
-                let position = get_position(&bucket.positions, row_index);
-                let nodes = verify_path(tree.clone(), path, &bucket.positions, position, anchor)?;
+                let position = get_position(positions, row_index);
+                let nodes = verify_path(tree.clone(), path, positions, position, anchor)?;
                 let entry = (!row.is_empty()).then(|| decode_row::<BucketEntry>(&row)).transpose()?;
                 Ok(is_requested(position).then_some((entry, nodes)))
             };
