@@ -4,6 +4,7 @@ mod adoption;
 mod damage;
 mod loss;
 
+use crate::threads::RunOnThreads as _;
 use crate::{
     consortium::*,
     recovery::{create_history, read_all_tables, read_all_tables_with},
@@ -13,7 +14,6 @@ use crate::{
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
-use rayon::prelude::*;
 use septet_crypto::TileId;
 use septet_ledger::{Checkpoint, Height, Sequence, merkle_log::compute_path_root, view::*};
 use septet_store::{ArchiveError, ArchiveOptions, Archiver, Disk, MemoryDisk, ObjectStorage, Reader, StoreError};
@@ -343,7 +343,7 @@ fn loses_nothing_after_a_full_disk_or_power_loss_at_every_write() {
     let expected = read_all_tables(&reference);
     let (archived, complete_storage) = create_archived_bank(&reference);
     let first_write = reference.restart_copy().disk.get_write_count();
-    (first_write..=archived.disk.get_write_count()).into_par_iter().for_each(|write_count| {
+    (first_write..=archived.disk.get_write_count()).run_on_threads(|write_count| {
         let (bank, storage) = (reference.restart_copy(), Arc::default());
         bank.disk.fail_writes_from(write_count, io::ErrorKind::StorageFull);
         match archive_all(&mut create_archiver(&bank, &storage)) {

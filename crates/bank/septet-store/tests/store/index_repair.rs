@@ -1,11 +1,11 @@
 //! The scan of the indexes, and the repair of their files.
 
+use crate::threads::RunOnThreads as _;
 use crate::{
     recovery::read_all_tables,
     snapshots::{catch_up, create_peer, fill_gap},
     test_bank::*,
 };
-use rayon::prelude::*;
 use septet_crypto::Amount;
 use septet_ledger::{Operation, Rejection, view::QueryError};
 use septet_store::{Disk, MemoryDisk, Reader, StoreError, StoreOptions};
@@ -60,7 +60,7 @@ fn create_banks() -> (TestBank, TestBank) {
 #[test]
 fn finds_and_repairs_damage_in_every_part_of_every_run() {
     let (reference, peer) = create_banks();
-    list_runs(&reference.disk).par_iter().for_each(|name| {
+    list_runs(&reference.disk).iter().run_on_threads(|name| {
         let expected = read_file(&reference.disk, name);
         let page_bytes = expected.len() / 4_096 * 4_096;
         for offsets in [vec![5], vec![page_bytes / 2 + 9, page_bytes - 1], vec![expected.len() - 1]] {

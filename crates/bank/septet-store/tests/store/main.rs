@@ -26,4 +26,5 @@ mod service_directory;
 mod shards;
 mod snapshots;
 mod test_bank;
+mod threads;
 mod transfer;

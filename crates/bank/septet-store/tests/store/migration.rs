@@ -1,10 +1,10 @@
 //! The stores that releases 0cf39a3, a4e529d and fa8179a left when their banks crashed.
 
+use crate::threads::RunOnThreads as _;
 use crate::{
     archive::{MemoryStorage, archive_all},
     consortium::certify_checkpoint,
 };
-use rayon::prelude::*;
 use septet_ledger::{
     Genesis, Height, Operation, Sequence,
     execution::Block,
@@ -101,7 +101,7 @@ fn migrates_the_released_store_after_a_crash_at_every_write() {
     let reference = open_store(&migrated_disk, &genesis).unwrap();
     assert!(!migrated_disk.list_files().unwrap().contains(&"base-manifest".into()));
     let expected = read_ledger(&reference);
-    (0..migrated_disk.get_write_count()).into_par_iter().for_each(|write_count| {
+    (0..migrated_disk.get_write_count()).run_on_threads(|write_count| {
         let disk = released_disk.copy_after_power_loss();
         disk.fail_writes_from(write_count, io::ErrorKind::StorageFull);
         assert!(open_store(&disk, &genesis).is_err(), "write_count is {write_count}");
@@ -144,7 +144,7 @@ fn extends_and_archives_the_unmasked_store_after_a_crash_at_every_write_of_its_u
     let write_counts = 0..upgraded_disk.get_write_count();
     let (_, mut store) = open_with_archive(&upgraded_disk);
     let expected = read_ledger(&store);
-    write_counts.into_par_iter().for_each(|write_count| {
+    write_counts.run_on_threads(|write_count| {
         let disk = released_disk.copy_after_power_loss();
         disk.fail_writes_from(write_count, io::ErrorKind::StorageFull);
         assert!(open_store(&disk, &genesis).is_err(), "write_count is {write_count}");

@@ -1,7 +1,7 @@
 //! Power loss, corrupt files, a full disk and a second process.
 
+use crate::threads::RunOnThreads as _;
 use crate::{archive::repair_history, consortium::*, test_bank::*};
-use rayon::prelude::*;
 use septet_crypto::{Digest, TileId};
 use septet_ledger::{
     Checkpoint, GenesisContent, Height, Operation, Sequence,
@@ -65,7 +65,7 @@ fn keeps_every_durable_block_after_power_loss_at_every_write() {
     let expected = read_all_tables(&reference);
     assert!(!reference.disk.list_files().unwrap().contains(&"keys.000000".into()), "the history has no compaction");
     let first_write = TestBank::with_escrow_key().disk.get_write_count();
-    (first_write..reference.disk.get_write_count()).into_par_iter().for_each(|write_count| {
+    (first_write..reference.disk.get_write_count()).run_on_threads(|write_count| {
         let mut bank = TestBank::with_escrow_key();
         bank.disk.fail_writes_from(write_count, io::ErrorKind::Other);
         let durable_height = resume_history(&mut bank, &blocks);
@@ -153,7 +153,7 @@ fn names_corrupt_file_and_never_gives_wrong_answer() {
     let (_, reference) = create_history();
     let expected = read_all_tables(&reference);
     let names = reference.disk.list_files().unwrap();
-    names.par_iter().filter(|name| !name.ends_with("certificate") && !name.starts_with("tags")).for_each(|name| {
+    names.iter().filter(|name| !name.ends_with("certificate") && !name.starts_with("tags")).run_on_threads(|name| {
         let size = reference.disk.open_file(name).unwrap().get_size().unwrap();
         let errors = (0..=8).filter_map(|eighth| {
             let disk = reference.disk.copy_after_process_crash();

@@ -1,12 +1,12 @@
 //! A ledger whose key index is on shard machines gives the same results as one without.
 
+use crate::threads::RunOnThreads as _;
 use crate::{
     consortium::*,
     recovery::{create_history, read_all_tables},
     snapshots::{catch_up, certify_snapshot, create_peer, fill_gap, read_description},
     test_bank::*,
 };
-use rayon::prelude::*;
 use septet_ledger::{
     Rejection,
     execution::{Block, Outcome},
@@ -147,7 +147,7 @@ fn uploads_the_keys_of_an_install_while_it_runs_and_survives_power_loss_at_every
         Err(StoreError::Corrupt { .. })
     ));
 
-    (0..bank.disk.get_write_count() + 20).into_par_iter().for_each(|write_count| {
+    (0..bank.disk.get_write_count() + 20).run_on_threads(|write_count| {
         let shards = create_shards(3);
         let bank = create_bank(&shards);
         let disk = bank.disk.clone();
@@ -214,7 +214,7 @@ fn keeps_every_key_after_power_loss_at_every_write_of_the_move_to_shards_and_bac
     let (bank, shards, result) = run_history(u64::MAX);
     result.unwrap();
     assert_eq!(shards.get_report().unwrap().sharded_key_count, 0);
-    (0..bank.disk.get_write_count()).into_par_iter().for_each(|write_count| {
+    (0..bank.disk.get_write_count()).run_on_threads(|write_count| {
         let (bank, shards, _) = run_history(write_count);
         let shards = Arc::new(shards.copy_machines(MemoryDisk::copy_after_power_loss));
         let mut recovered = open_bank(bank.disk.copy_after_torn_writes(write_count), &shards);

@@ -1,5 +1,6 @@
 //! Certified snapshots: their digests, their install from banks that may lie, and the backfill of skipped blocks.
 
+use crate::threads::RunOnThreads as _;
 use crate::{
     archive::{Fault, MemoryStorage, archive_all, create_archiver},
     archived_snapshots::{install_archived, open_snapshot, upload_snapshot},
@@ -7,7 +8,6 @@ use crate::{
     recovery::{create_history, read_all_tables},
     test_bank::*,
 };
-use rayon::prelude::*;
 use septet_crypto::{Digest, Nullifier, TileId};
 use septet_ledger::{
     CertifiedSnapshot, Height, Operation, PaymentReference, Rejection, Sequence, SnapshotId,
@@ -268,7 +268,7 @@ fn offers_an_installable_snapshot_after_power_loss_at_every_write_of_the_next() 
     let write_counts = first_write..reference.disk.get_write_count();
     assert!(write_counts.clone().count() > 8, "write_counts is {write_counts:?}");
     let expected = publish_snapshot(&add_payments(reference, 400)).unwrap();
-    write_counts.into_par_iter().for_each(|write_count| {
+    write_counts.run_on_threads(|write_count| {
         let bank = add_payments(initial.restart_copy(), 300);
         bank.disk.fail_writes_from(write_count, io::ErrorKind::StorageFull);
         assert!(matches!(publish_snapshot(&bank), Err(StoreError::DiskFull { .. })), "write_count is {write_count}");
@@ -297,7 +297,7 @@ fn recovers_from_power_loss_at_every_write_of_two_installs_and_backfill() {
     };
     let first_write = outdated.restart_copy().disk.get_write_count();
     let last_write = recover(outdated.restart_copy()).unwrap().disk.get_write_count();
-    (first_write..last_write).into_par_iter().for_each(|write_count| {
+    (first_write..last_write).run_on_threads(|write_count| {
         let bank = outdated.restart_copy();
         let disk = bank.disk.clone();
         disk.fail_writes_from(write_count, io::ErrorKind::StorageFull);

@@ -196,7 +196,7 @@ fn completes_an_adoption_after_a_power_loss_at_every_write() {
         assert_eq!(peer.copy_gap(&bank).is_ok(), write_count.is_none());
         (bank.disk.get_write_count() - first_count, bank, storage)
     };
-    (0..run_until_failure(None).0).into_par_iter().for_each(|write_count| {
+    (0..run_until_failure(None).0).run_on_threads(|write_count| {
         let (_, bank, storage) = run_until_failure(Some(write_count));
         let bank = TestBank::open(bank.disk.copy_after_torn_writes(write_count), &bank.genesis).unwrap();
         let mut archiver = open_archiver(&bank, &storage);
