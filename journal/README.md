@@ -172,6 +172,7 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 | [separate-machines](separate-machines.md) | Runs of earlier builds on separate machines. |
 | [worker-scaling](worker-scaling.md) | Reaching 100,000 payments/s with four machines per bank. |
 | [scale-out](scale-out.md) | How the rate grows from one to eight machines per bank. |
+| [many-machines](many-machines.md) | Whole payments and settlement with every role on machines of its own. |
 
 ## Checks and reviews
 
