@@ -55,3 +55,12 @@ reads one atomic flag and sleeps. In the regression test, 400 connections each s
 | And the pause, from an eighth of the budget | 40 |
 
 The cost is that one connection's handlers use one core at a time, and that a panic in one ends the connection.
+
+## The end of a slow download
+
+`completes_a_download_that_is_buffered_beyond_the_idle_timeout` failed once in three runs of all tests, with a broken pipe. We first guessed that a starved client had
+exceeded the test's idle timeout. The cause was in the server. After the idle timeout it ends a connection as soon as the last response is in the socket's send buffer.
+The client then still sends window updates, to which a closed socket answers with a reset, and the kernel drops what it has not sent. So a slow wallet could lose the end of a proving key.
+
+`delivers_the_last_response_to_a_client_that_sends_window_updates` shows that without any timing. The server now closes only its sending side of an HTTP/2 connection, and discards
+up to 64 KiB of input until the client closes. Such a connection counts as idle, so the connection limit can evict it. HTTP/1 clients send nothing during a download, and are closed at once as before.

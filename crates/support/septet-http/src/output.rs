@@ -23,6 +23,8 @@ use crate::{BufferReservation, ConnectionHandle};
 const MAX_READ_SIZE_PER_POLL: usize = 16 << 10;
 /// A request of 13 bytes that the library refuses by itself holds about 1.1 KiB until the refusal is written.
 const MEMORY_PER_READ_BYTE: usize = 96;
+/// The input that is discarded after the last output. A download's window updates take 13 bytes each.
+const MAX_DISCARDED_SIZE: usize = 64 << 10;
 
 #[derive(Default)]
 struct State {
@@ -33,6 +35,8 @@ struct State {
     /// Whether a read was refused, which registers no waker.
     is_read_deferred: bool,
     unsent_output: Vec<BufferReservation>,
+    /// How much more input is discarded after the last output, before the socket is closed.
+    remaining_discard_size: usize,
 }
 
 /// The output state of one connection. Clones share it.
@@ -43,6 +47,14 @@ impl OutputMonitor {
     /// Holds `reservation` until the socket has taken everything that is queued.
     pub fn hold_until_sent(&self, reservation: BufferReservation) {
         self.0.lock().unsent_output.push(reservation);
+    }
+
+    /// Keeps the socket open after the last output until the client closes it.
+    ///
+    /// An HTTP/2 client sends window updates while it reads. A closed socket would answer them with a reset, and drop
+    /// the output that is still in its send buffer.
+    pub fn enable_lingering_close(&self) {
+        self.0.lock().remaining_discard_size = MAX_DISCARDED_SIZE;
     }
 
     pub fn get_blocked_duration(&self) -> Duration {
@@ -80,13 +92,20 @@ impl OutputMonitor {
 
 /// A stream that reports to an [`OutputMonitor`], and can be read only while it can be written.
 pub(crate) struct MonitoredStream<S> {
-    pub stream: S,
-    pub monitor: OutputMonitor,
+    stream: S,
+    monitor: OutputMonitor,
+    is_write_closed: bool,
+}
+
+impl<S> MonitoredStream<S> {
+    pub fn new(stream: S, monitor: OutputMonitor) -> Self {
+        Self { stream, monitor, is_write_closed: false }
+    }
 }
 
 impl<S: AsyncRead + Unpin> AsyncRead for MonitoredStream<S> {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let Self { stream, monitor } = self.get_mut();
+        let Self { stream, monitor, .. } = self.get_mut();
         let mut state = monitor.0.lock();
         if state.blocked_since.is_some() || state.read_size >= MAX_READ_SIZE_PER_POLL {
             state.is_read_deferred = true;
@@ -99,14 +118,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for MonitoredStream<S> {
     }
 }
 
-impl<S: AsyncWrite + Unpin> AsyncWrite for MonitoredStream<S> {
+impl<S: AsyncRead + AsyncWrite + Unpin> AsyncWrite for MonitoredStream<S> {
     fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let Self { stream, monitor } = self.get_mut();
+        let Self { stream, monitor, .. } = self.get_mut();
         monitor.record_write(Pin::new(stream).poll_write(context, bytes))
     }
 
     fn poll_write_vectored(self: Pin<&mut Self>, context: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
-        let Self { stream, monitor } = self.get_mut();
+        let Self { stream, monitor, .. } = self.get_mut();
         monitor.record_write(Pin::new(stream).poll_write_vectored(context, slices))
     }
 
@@ -115,12 +134,27 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MonitoredStream<S> {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        let Self { stream, monitor } = self.get_mut();
+        let Self { stream, monitor, .. } = self.get_mut();
         monitor.record_write(Pin::new(stream).poll_flush(context))
     }
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.get_mut().stream).poll_shutdown(context)
+        let Self { stream, monitor, is_write_closed } = self.get_mut();
+        if !*is_write_closed {
+            ready!(Pin::new(&mut *stream).poll_shutdown(context))?;
+            *is_write_closed = true;
+        }
+        let remaining_size = &mut monitor.0.lock().remaining_discard_size;
+        let mut bytes = [0; 1 << 10];
+        while *remaining_size > 0 {
+            let mut buffer = ReadBuf::new(&mut bytes);
+            ready!(Pin::new(&mut *stream).poll_read(context, &mut buffer))?;
+            *remaining_size = match buffer.filled().len() {
+                0 => 0,
+                size => remaining_size.saturating_sub(size),
+            };
+        }
+        Poll::Ready(Ok(()))
     }
 }
 

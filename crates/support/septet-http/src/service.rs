@@ -129,7 +129,7 @@ impl Service {
         shutdown: &Notify,
     ) {
         let handler = hyper::service::service_fn(|request| self.answer_request(request, handle, activity));
-        let stream = TokioIo::new(MonitoredStream { stream, monitor: activity.output.clone() });
+        let stream = TokioIo::new(MonitoredStream::new(stream, activity.output.clone()));
         let mut handlers = Handlers::default();
         let builder = create_connection_builder(&self.limits, handlers.queue.clone());
         let mut connection = pin!(builder.serve_connection(stream, handler));
@@ -162,6 +162,9 @@ impl Service {
         }
         let mut reservation = handle.start_request(estimate_request_size(&request));
         let output = (request.version() == Version::HTTP_2).then(|| activity.output.clone());
+        if let Some(output) = &output {
+            output.enable_lingering_close();
+        }
         request.extensions_mut().extend(activity.extensions.clone());
         request.extensions_mut().insert(handle.clone());
         let (counter, deadline) = (UploadCounter::new(request.body()), Instant::now() + self.limits.request_timeout);

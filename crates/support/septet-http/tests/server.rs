@@ -242,6 +242,35 @@ async fn completes_a_download_that_is_buffered_beyond_the_idle_timeout() {
     assert_eq!(client.get(url).send().await.unwrap().bytes().await.unwrap().len(), BODY_SIZE);
 }
 
+/// The server ends the connection while the last part of the response is still in its socket's send buffer.
+#[tokio::test]
+async fn delivers_the_last_response_to_a_client_that_sends_window_updates() {
+    const BODY_SIZE: usize = 1 << 20;
+    const GO_AWAY: u8 = 7;
+    const WINDOW_UPDATE: u8 = 8;
+    const LARGE_STREAM_WINDOW: &[u8] = &[0, 4, 1, 0, 0, 0];
+    let server = HttpServer::bind(([127, 0, 0, 1], 0).into(), None, HttpLimits::default()).unwrap();
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(16 << 10).unwrap();
+    let mut stream = socket.connect(server.get_address()).await.unwrap();
+    tokio::spawn(server.serve(Router::new().route("/", get(async || vec![b'a'; BODY_SIZE]))));
+    let encode_window_update = |size: usize| encode_frame(WINDOW_UPDATE, 0, 0, &(size as u32).to_be_bytes());
+    let request = [
+        PREFACE,
+        &encode_frame(SETTINGS, 0, 0, LARGE_STREAM_WINDOW),
+        &encode_window_update(BODY_SIZE),
+        &encode_frame(HEADERS, END_HEADERS | END_STREAM, 1, b"\x82\x86\x84"),
+        &encode_frame(GO_AWAY, 0, 0, &[0; 8]),
+    ];
+    stream.write_all(&request.concat()).await.unwrap();
+    let (mut packet, mut received_size) = ([0; 4_000], 0);
+    while let size @ 1.. = stream.read(&mut packet).await.unwrap() {
+        received_size += size;
+        stream.write_all(&encode_window_update(size)).await.unwrap();
+    }
+    assert!(received_size > BODY_SIZE, "received {received_size} bytes of a body of {BODY_SIZE}");
+}
+
 #[tokio::test]
 async fn accepts_an_upload_that_outlasts_the_request_timeout() {
     const BODY_SIZE: usize = 96 << 10;
