@@ -140,7 +140,7 @@ The margins are small: 10,240 for a window and 13,500 for the delay. Banks whose
 ## Closing times, merges and restores
 
 A model that wrote none of the fixes added the closing times of connections, the parts of a cover, and `rare_scenario.py`. The figures in this section are from
-development runs of 6 to 8 trials, at 1,000 to 1,500 payments/s and a load average above 300. [The README](../tools/observer/README.md#results) has those of full runs.
+development runs of 6 to 8 trials, at 1,000 to 1,500 payments/s and a load average above 300. [The last section](#both-builds-with-all-rules) has those of full runs.
 
 ### The baseline of the pattern rule
 
@@ -187,5 +187,39 @@ wallets' reads, which the load does not make. [The open bug](bugs/fixed/paid-req
 
 ## Both builds with all rules
 
-The whole observer found 17 leaks in 0.2.0, and the same four in `90c1b31` and `0ec724e`. [Its table](../tools/observer/README.md#results) has the first and the last run. A compiler and a test cluster ran beside the last 35 s of the run of 0.2.0, which includes its scoring.
+The whole observer found 17 leaks in 0.2.0, and the same four in `90c1b31` and `0ec724e`. The table below has the first and the last run. A compiler and a test cluster ran beside the last 35 s of the run of 0.2.0, which includes its scoring.
 Two timing rules of `0ec724e` gave sets of about 9,000, which 12 and 14 trials cannot tell from 10,000. They gave 15,000 and more in `90c1b31`.
+
+One run for each build, each on an otherwise idle machine with 32 cores. Cells have the set size and the hits. Leaks are bold.
+
+| Command | Subject | 0.2.0 | `0ec724e` |
+|---|---|--:|--:|
+| README's `pay` | The payment, by time | 15,789 (19 of 20) | 15,750 (4 of 21) |
+| README's `pay` | Registration or deposit | 16,325 (2 of 4) | 151,075 (14 of 14) |
+| README's `sync` | Received payment | 11,566 (16 of 16) | 101,431 (16 of 16) |
+| `register` | Registration or deposit | 7,223 (17 of 19) | 17,583 (12 of 18) |
+| `sync` after a deposit | Registration or deposit | 2,948 (11 of 13) | 139,870 (13 of 13) |
+| `sync`, then `pay` | The payment, by time | 18,000 (10 of 12) | 9,000 (8 of 12) |
+| First `pay` | Registration or deposit | 32,862 (1 of 16) | No hit |
+| Second `pay` | Previous payment | No hit | No hit |
+| `sync` | Sent payment | 360,634 (18 of 18) | 503,196 (17 of 17) |
+| `sync` | Two received payments | 9,592 (15 of 15) | 44,054 (19 of 19) |
+| `sync` in a loop | Received payment | **2,640** (14 of 14) | 43,313 (14 of 14) |
+| `receive` | Received payment | 14,716 (17 of 17) | 60,515 (23 of 23) |
+| `restore` | Sent payments | 5,569 (19 of 19) | 31,147 (24 of 24) |
+| `restore` | Registration or deposit | 278,408 (20 of 20) | 469,758 (23 of 24) |
+| `sync` | The issuer's sync, by paying its request | **2,325** (17 of 17) | 10,001 (23 of 23) |
+| `pay --batch` | The next payment, by time | **329** (21 of 23) | 12,545 (11 of 23) |
+| `serve` | Sale | **562** (8 of 8) | 27,431 (10 of 18) |
+| `pay` with merges, `receive` | The next merge or payment, by time: the least of four | **300** (23 of 23) | 13,800 (10 of 23) |
+| `pay` after a kill, a freeze or a restore | The payment, by time: the least of three | **420** (10 of 14) | 9,333 (9 of 14) |
+| `pay` after a kill or a freeze, `restore` after `pay` | Earlier notes: the least of four | 11,867 (15 of 15) | 95,275 (11 of 17) |
+| Late `sync` | Three received payments | 10,240 (15 of 15) | 30,853 (16 of 22) |
+| Late `sync` | The issuer's sync, by all connections | **7** (15 of 15) | **207** (9 of 22) |
+| Late `sync` | The issuer's sync, by one connection | **7** (15 of 15) | No hit |
+| `restore` | The issuer's restore, by all connections | **3** (11 of 11) | **286** (16 of 24) |
+| `restore` | The issuer's restore, by one connection | **3** (11 of 11) | **632** (6 of 24) |
+| `restore` | The payer's restore, by all connections | **23** (19 of 19) | **1,121** (6 of 24) |
+| `restore` | The payer's restore, by one connection | **23** (19 of 19) | No hit |
+
+A pattern with 10,001 means that the wallet read its whole period, which shows nothing.
