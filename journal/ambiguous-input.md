@@ -50,3 +50,8 @@ It keeps `~`, `?` and unmatched brackets, which can mean that a value does not c
 
 `pays_no_shifted_amount_with_or_without_the_intended_total` has inputs of the deleted heuristics' tests, the three that they
 accepted, and the one whose test expected 12.00. `crates/support/septet-table/tests/ambiguities.rs` covers the lists.
+
+## When a payroll row counts as shifted
+
+An unquoted value can have moved another number into the amount's column if a column lies between the payee and the amount, and a number follows the amount. It can also have
+done so if several columns lie between them, unless all but the first have names or email addresses.

@@ -39,7 +39,7 @@ Payments are private, so no withdrawal can be charged to the bank whose deposit 
 | A common reserve account | Simplest, but it needs an eighth party. The report has the figures for it too |
 | Reimburse only a bank whose net issuance is negative | The bank with the most deposits keeps all the money, whatever the others have agreed to risk on it |
 | Equal shares | A small bank would hold more than its limit |
-| **Shares in proportion to the limits** | Chosen. If the supply is at most the sum of the limits, each share is at most its bank's limit |
+| **Shares in proportion to the limits** | Chosen, because a limit is the risk that five banks have agreed to take on that bank. If the supply is at most the sum of the limits, each share is at most its bank's limit |
 
 A day's payment is the difference of two cumulative values, so days add up exactly, and a change of a limit needs no special case. The shares round running sums, so they add up to the supply.
 

@@ -57,3 +57,14 @@ so the clock is a query parameter, and orders in progress and finished orders ea
 **Wrong guesses** for the first row: a bad query plan (each query took under 1 ms), and noise from five samples (a hundred
 gave the same). A profile put 67% of the time in the kernel, zeroing huge pages for mimalloc. Approving 10,400 orders in
 a minute leaves 300 to 500 blocking threads with a heap each, and the following requests rotate through them.
+
+## Relaying, quotas and drafts
+
+- Other consoles relay a bank's signed statements and its orders over any number of hops: at once while it is unreachable, and otherwise about every 30 s. The proposer
+  therefore need not stay online. A console with an empty disk recovers published orders, its own decisions, documents and results in the same way.
+- One bank can make another store about 4 GiB per day for uncommitted orders. Past that, its feed waits until the next UTC day. A console reads documents and target lists
+  for each other bank one at a time, at up to 32 MiB/s.
+- A backup, a standby or a clone of the console's machine could publish a discarded draft. Discarding therefore revokes the draft's id on the ledger. The other banks see
+  the id, but not the content or the reason. A restore also clears the makers' reviews of undecided orders, and of restored approvals that a key replacement voids.
+- Before it rejects an order, a console waits up to 5 s for the other consoles to say whether a second console of its bank has approved it. A missing answer fails the
+  request only if the audit log shows a restore or a gap since the day before the order was served.
