@@ -85,3 +85,9 @@ In three runs on Zen 3, the wiped bank was not ready 39 s after its start. We su
 
 The likely cause is the install. 1.1 billion keys cost 290 core-seconds at niceness 10, on cores that the banks and the generator mostly use. That took 29 to 35 s on the faster machine with IFMA, and the validator's `/ready` then also
 waits for the backfill of 800,000 payments. The run was not repeated, so this is a calculation and nothing was changed for it.
+
+## The time to rebuild a bank
+
+The [operator's table](../docs/operator-guide.md#time-to-rebuild-a-bank) is calculated from the formats' sizes, and from an install's measured cost of 0.23 us per key at the receiver.
+At 4,000 payments/s and four keys for each, the index has 505 billion keys after one year and 2.5 trillion after five. An install passes through the validator's machine with 18
+requests at a time, so neither a faster link nor more machines shorten it much. If the archive has survived, the validator then reads the archived notes once, which is 3% of the archive.

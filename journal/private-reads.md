@@ -155,3 +155,17 @@ and the part of `t` above 250 ms.
 | After 2 s every bank has been asked, and fewer than three that have not failed hold a missing share | New shares go first to the banks that have answered. A further restart waits while a bank is sending. |
 | Three answers have had different roots, as when banks lag | The read counts only answers with equal roots, and asks further banks until three agree. Those get new shares if two hold the same. |
 | The answers do not combine | New shares go to the three banks that avoid the most pairs of banks which could have caused every failure so far. |
+
+## What one read costs a worker
+
+Workers answer private reads on at most half of their threads, and a bank takes part in 3 of 7. A restore adds cached directories of 58 MB each.
+
+| Read | Processor time at a worker |
+|---|--:|
+| A context, or one cached window of notes | 0.5 ms |
+| One key in one cached directory of 100 MB, which covers 47 minutes at 3,000 payments/s | 12 ms alone, and 0.3 to 0.4 ms each in a pass for 256 keys |
+| A window that is not in the cache | Up to 0.3 s, with its validator, and 0.2 s more without AVX-512 IFMA |
+| A directory that is not in the cache | 1.1 to 1.6 s |
+
+The figures are of `cargo test --release -p septet-api --test read_costs -- --ignored --nocapture` on an idle AMD EPYC. Those of a directory and of an uncached window
+are of the development profile on a loaded one. One pass answers all wallets that wait for a directory, and passes take at most a quarter of a worker's threads.
