@@ -301,6 +301,15 @@ async fn opens_all_data_of_the_second_release() {
     data.assert_fails("key backup --directory devnet/bank-2 --output hashing.backup", "hashing.key");
 }
 
+/// The operator's guide has each bank compare the circuit hash of a ceremony with the changelog's.
+#[test]
+fn lists_the_circuit_hashes_in_the_changelog() {
+    for (_, circuit) in Circuit::INITIAL {
+        let hash = circuit.hash.to_string();
+        assert!(include_str!("../../../../CHANGELOG.md").contains(&hash), "CHANGELOG.md lacks the circuit hash {hash}");
+    }
+}
+
 #[test]
 fn reports_the_newest_version_of_the_changelog() {
     let heading = include_str!("../../../../CHANGELOG.md").lines().find(|line| line.starts_with("## ")).unwrap();
