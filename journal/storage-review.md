@@ -9,7 +9,7 @@ that is answered as absent, a repeated vote, planted history, and lost data. It 
 |---|---|
 | The removal of unused chunks found the manifest through a directory listing, while a compaction can rename a new manifest over it without the chunks' lock. POSIX lets `readdir` omit an entry that is removed or added meanwhile. The chunks that only the manifest lists would then be removed, and the store would not open | Fixed: `manifest` and `gap` are opened by name. The test uses a disk whose listing omits the name. An experiment on ext4 and tmpfs did not show the omission |
 | A bank without three peers of equal `segment_size` still archives nothing after its gap, but the known issue and its test were deleted | Both are restored. The fix needs a second catalog, which is [not small](bugs/open/nothing-after-a-gap-is-archived.md) |
-| A bank that has adopted segments needs three equal answers for the rest of its gap, whereas execution needs one bank. Within two faults, four honest peers remain | The [archive's manual](../docs/archive.md#a-new-store) now names the remedy |
+| A bank that has adopted segments needs three equal answers for the rest of its gap, whereas execution needs one bank. Within two faults, four honest peers remain | The [archive's manual](../crates/bank/septet-store/README.md#a-new-store) now names the remedy |
 
 ## Tests that were too weak
 
