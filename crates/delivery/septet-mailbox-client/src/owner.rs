@@ -16,7 +16,7 @@ use septet_crypto::DecodeError;
 use septet_ledger::{HOSTS_PER_MAILBOX, HostEntry};
 use septet_mailbox::{
     Cursor, HostRequest as _, Inbox, MAX_WAIT_MS, Mailbox, OwnerCommand, OwnerKey, OwnerRequest, OwnerResponse,
-    RefusalCode, SealedSnapshot, Snapshot,
+    RefusalCode, Snapshot,
 };
 use septet_oblivious::{Destination, Traffic, get_time_ms, message::MAX_RESPONSE_BYTES, send_bounded_request};
 
@@ -83,17 +83,14 @@ impl OwnerSession {
         }
     }
 
-    /// Deletes the messages before `cursor`. A wallet calls it only when it no longer needs them for a restore.
-    pub async fn acknowledge_messages(&self, cursor: Cursor) -> Result<(), HostError> {
-        self.update_mailbox(None, Some(cursor)).await
-    }
-
     /// Stores `snapshot`, and deletes the messages before `acknowledged`, which it must include.
     ///
     /// Nothing changes if another copy of the wallet has stored that version or a higher one.
     pub async fn store_snapshot(&self, snapshot: &Snapshot, acknowledged: Option<Cursor>) -> Result<(), HostError> {
         let sealed = self.key.seal_snapshot(&self.mailbox, snapshot, &mut rand::rng())?;
-        self.update_mailbox(Some(sealed), acknowledged).await
+        let command = OwnerCommand::Update { snapshot: Some(sealed), acknowledged };
+        let response = self.run_command(command, Duration::ZERO).await?;
+        if response == OwnerResponse::Updated { Ok(()) } else { Err(self.create_mismatch_error()) }
     }
 
     /// Returns the host's snapshot. It is the owner's, but possibly not the newest.
@@ -104,15 +101,6 @@ impl OwnerSession {
         };
         let snapshot = sealed.map(|sealed| self.key.open_snapshot(&self.mailbox, &sealed)).transpose();
         snapshot.map_err(|error| HostError::from_invalid_response(&self.host.name, error))
-    }
-
-    async fn update_mailbox(
-        &self,
-        snapshot: Option<SealedSnapshot>,
-        acknowledged: Option<Cursor>,
-    ) -> Result<(), HostError> {
-        let response = self.run_command(OwnerCommand::Update { snapshot, acknowledged }, Duration::ZERO).await?;
-        if response == OwnerResponse::Updated { Ok(()) } else { Err(self.create_mismatch_error()) }
     }
 
     fn create_mismatch_error(&self) -> HostError {

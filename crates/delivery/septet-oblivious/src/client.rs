@@ -197,13 +197,7 @@ impl ObliviousClient {
         self.state.lock().statistics.record_traffic(destination, path, traffic);
     }
 
-    /// Connects to the preferred relay ahead of the first request.
-    pub async fn open_connection(&self) -> Result<(), ClientError> {
-        let Some(relay) = self.state.lock().relays.first().cloned() else { return Ok(()) };
-        relay.open_connection(self).await.map(drop)
-    }
-
-    /// Submits `payment` and returns its unverified certificate, as `ApiClient::submit_with_hold` does.
+    /// Submits `payment` and returns its unverified certificate, as `ApiClient::submit_operation` does.
     pub async fn submit_payment(
         &self,
         worker: &Destination,

@@ -18,7 +18,7 @@ use hyper::{
 };
 use parking_lot::Mutex;
 use septet_crypto::Digest;
-use septet_ledger::{CommitCertificate, NoteTag, Payment, ProvenOperation, view::CommittedOperation};
+use septet_ledger::{CommitCertificate, NoteTag, ProvenOperation, view::CommittedOperation};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
@@ -207,17 +207,9 @@ impl ApiClient {
         self.run_with_timeout(&mut self.create_deadline(), self.0.connection.open()).await
     }
 
-    /// Submits `payment` and returns its unverified certificate. Submitting again, to any bank, is always safe.
-    pub async fn submit_payment(&self, payment: &Payment) -> Result<CommitCertificate, ClientError> {
-        self.submit_with_hold(payment, Duration::ZERO).await
-    }
-
-    /// Like [`Self::submit_payment`], but the bank starts `payment` only if no other bank has within `hold`.
-    pub async fn submit_with_hold(&self, payment: &Payment, hold: Duration) -> Result<CommitCertificate, ClientError> {
-        self.call_endpoint(&endpoint::PAYMENTS, &format_submission_path(hold), Some(payment.to_bytes())).await
-    }
-
-    /// Like [`Self::submit_with_hold`], for any operation with a proof.
+    /// Submits `operation` and returns its unverified certificate. Submitting again, to any bank, is always safe.
+    ///
+    /// The bank starts `operation` only if no other bank has within `hold`.
     pub async fn submit_operation(
         &self,
         operation: &ProvenOperation,

@@ -174,11 +174,6 @@ impl SealedBundle {
         })
     }
 
-    /// Returns whether the bundle's order is encrypted to `result_key`.
-    pub fn is_sealed_to(&self, result_key: &ResultSecretKey) -> bool {
-        self.read_entries(RecordKey::OrderProof, result_key).is_ok()
-    }
-
     pub fn read_committee_changes(&self) -> Result<Vec<ChainLink>> {
         Ok(self.find_record(RecordKey::CommitteeChanges)?.unwrap_or_default())
     }

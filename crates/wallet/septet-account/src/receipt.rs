@@ -52,11 +52,6 @@ impl Receipt {
         Ok((plaintext, note))
     }
 
-    /// Returns the payee's output.
-    pub fn get_output(&self) -> Result<OutputNote> {
-        Ok(*self.get_escrow()?.1)
-    }
-
     fn get_escrow(&self) -> Result<(EscrowCiphertext, &OutputNote)> {
         let escrow = self.operation.to_proven_body().and_then(|body| body.get_escrow());
         escrow.ok_or_else(|| create_error("the operation is not a payment"))

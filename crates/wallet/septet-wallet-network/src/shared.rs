@@ -160,14 +160,6 @@ impl SharedNetwork {
         session
     }
 
-    /// Connects to the preferred relay ahead of the first request.
-    pub async fn open_connections(&self) {
-        if let Some(relays) = self.get_relays() {
-            // The first request reports the failure, and tries another relay.
-            let _ = relays.open_connection().await;
-        }
-    }
-
     /// Adopts the directory and the committee changes of one random bank. Without a directory, this finds the first.
     pub async fn refresh_directory(&self) -> Result<()> {
         let request = |client: ApiClient| async move {

@@ -31,12 +31,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, atomic::AtomicBool};
 use std::time::{Duration, UNIX_EPOCH};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 
 /// Number of banks among which one is honest.
 pub(crate) const AGREEMENT_COUNT: usize = MAX_FAULTY_BANKS + 1;
-/// Time without a completed download after which one more bank is asked.
-const DOWNLOAD_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// An idle ledger certifies a checkpoint every second. The remainder allows for an inexact local clock.
 const MAX_CHECKPOINT_AGE: Duration = Duration::from_secs(30);
 /// How long the wallet waits for a newer checkpoint after three banks have given an outdated one.
@@ -170,37 +168,6 @@ impl Banks {
     /// Returns the time after which a request without progress fails.
     pub fn get_timeout(&self) -> Duration {
         Duration::from_secs(self.settings.timeout_seconds.into())
-    }
-
-    /// Returns the first result of `download`, which must itself verify the proving key that it receives.
-    ///
-    /// A download may outlast the timeout, so at most three banks share the bandwidth. One of them is honest.
-    pub async fn download_verified<T, F>(&self, download: impl Fn(ApiClient) -> F) -> Result<T>
-    where
-        F: Future<Output = Result<T, ClientError>>,
-    {
-        let download = |_, client| download(client);
-        let count_workers = |bank: BankId| (bank, self.workers[bank.to_index()].lock().len());
-        let mut waiting: VecDeque<_> = self.preference.lock().clone().into();
-        let mut attempt_counts: BTreeMap<_, _> = waiting.iter().copied().map(count_workers).collect();
-        let (mut downloads, mut last_failure) = (FuturesUnordered::new(), String::new());
-        loop {
-            if downloads.len() < AGREEMENT_COUNT {
-                downloads.extend(waiting.pop_front().map(|bank| self.call_bank(Attempt::from(bank), &download)));
-            }
-            match timeout(DOWNLOAD_HEDGE_DELAY, downloads.next()).await {
-                Ok(Some((_, Ok(result)))) => return Ok(result),
-                Ok(Some((Attempt { bank, .. }, Err(error)))) => {
-                    last_failure = format!("bank {bank}: {error}");
-                    attempt_counts.entry(bank).and_modify(|count| *count -= 1);
-                    waiting.extend((attempt_counts[&bank] > 0).then_some(bank));
-                }
-                Ok(None) => {
-                    return Err(NetworkError::Unavailable(format!("no bank supplied the proving key; {last_failure}")));
-                }
-                Err(_) => {}
-            }
-        }
     }
 
     /// Returns the first result of `request`, which must itself verify the response.

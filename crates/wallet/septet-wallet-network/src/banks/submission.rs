@@ -50,11 +50,6 @@ impl Banks {
         }
     }
 
-    /// Returns the banks in the order in which [`Self::submit_payment`] uses them for `payment`.
-    pub fn rank_entry_banks(&self, payment: &Payment) -> Vec<BankId> {
-        self.rank_for_nullifier(&payment.body.nullifiers[0])
-    }
-
     fn rank_for_nullifier(&self, nullifier: &Nullifier) -> Vec<BankId> {
         let mut banks = self.preference.lock().clone();
         let reports = banks.iter().map(|bank| self.workers[bank.to_index()].lock().front()?.get_healthy_banks());
@@ -62,23 +57,6 @@ impl Banks {
         rank_banks(&mut banks, &reports);
         banks.iter().for_each(|&bank| self.prefer_entry_worker(bank, nullifier));
         banks
-    }
-
-    /// Makes one attempt of [`Self::submit_payment`], and returns the result of `verify` for the bank's certificate.
-    pub async fn submit_to_bank<T>(
-        &self,
-        bank: BankId,
-        payment: &Payment,
-        hold: Duration,
-        verify: impl Fn(CommitCertificate) -> Result<T, ClientError>,
-    ) -> Result<T, ClientError> {
-        let verify = &verify;
-        let request = |_, client: ApiClient| async move {
-            let certificate = client.submit_with_hold(payment, hold).await?;
-            self.learn_committees(&client, &certificate.certified_checkpoint).await?;
-            verify(certificate)
-        };
-        self.call_bank(Attempt::from(bank), &request).await.1
     }
 
     /// Makes the next call of `bank` go to the worker that sees other banks' batches with the first `nullifier`.
