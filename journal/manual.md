@@ -2,7 +2,7 @@
 
 ## Problem
 
-The 21 pages for users, officers, operators and contributors had grown to 48,000 words. They mixed procedures with internals, repeated each other and `--help`,
+The 21 pages for users, officers, operators and contributors had grown to 46,000 words. They mixed procedures with internals, repeated each other and `--help`,
 and had sentences so condensed that a newcomer could not follow them. Several still described an earlier product: the threat model said that no order selects by person
 or period, and the glossary that no order uses the monthly keys.
 
@@ -22,5 +22,5 @@ qualified, as in "audit log anchor", "state transfer" and "service directory". N
 
 ## What did not work
 
-The aim was 30,000 words, and the result has about 35,000. Plain sentences are often longer than the condensed ones that they replace, so the pages for users shrank by only a quarter or less.
+The aim was 30,000 words, and the result has 34,500, besides the 3,500 of the store's README. Plain sentences are often longer than the condensed ones that they replace, so most pages shrank by only about a quarter or less.
 The rest is reference that nothing generates: error codes, settings, limits, and the benchmark's keys and rules.
