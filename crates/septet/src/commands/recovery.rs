@@ -33,7 +33,8 @@ pub enum RecoveryCommand {
     /// Agree to restart consensus after three or more banks have lost their disks
     ///
     /// Stop the validator, run this command, and start the validator again. It never votes again until all seven
-    /// banks have done the same with the same epoch. The ledger then resumes with every finalized block.
+    /// banks have done the same with the same epoch. The ledger then resumes with every finalized block that a
+    /// bank still has. After five lost disks, that may not be all: see docs/recovery.md.
     Restart {
         #[command(flatten)]
         directory: DirectoryOption,
