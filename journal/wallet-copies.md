@@ -29,7 +29,7 @@ A pending payment is invisible, but it dies with the state that it consumes. Aft
 the last process closed, which includes a crash.
 
 Doing that at once would make every restore download the proving key and submit up to 64 operations. The wallet waits until a result depends on it: the report of a failure, or a shop's check of a refund against its sale. A further sign during
-a revocation starts no new one, so a second running copy cannot delay a failure for ever. Two shops that run at the same time can still [each refund one sale](bugs/open/two-copies-exceed-a-refund.md) under different ids.
+a revocation starts no new one, so a second running copy cannot delay a failure for ever. Two shops that run at the same time need [a limit in the core](bugs/fixed/two-copies-exceed-a-refund.md) too.
 
 ## Every sync scans
 

@@ -28,6 +28,8 @@ pub struct Instruction {
     pub recipient: Recipient,
     /// What the wallet records with the payment.
     pub label: PaymentLabel,
+    /// The largest sum that the payments of the label's group may have with this one. See [`Self::with_limited_group`].
+    pub group_limit: Option<Amount>,
 }
 
 /// The part of a [`Recipient`] that the ledger keeps for the payer.
@@ -53,9 +55,13 @@ pub struct Terms {
 }
 
 impl Instruction {
+    fn new(id: PaymentId, amount: Amount, recipient: Recipient) -> Self {
+        Self { id, amount, recipient, label: PaymentLabel::Plain, group_limit: None }
+    }
+
     /// Pays a bare address.
     pub fn for_address(address: &Address, amount: Amount, memo: Memo, id: PaymentId) -> Self {
-        Self { id, amount, recipient: Recipient::Address { address: *address, memo }, label: PaymentLabel::Plain }
+        Self::new(id, amount, Recipient::Address { address: *address, memo })
     }
 
     /// Pays `request`, at most once. `amount` is needed if the request has none, and must otherwise agree with it.
@@ -69,13 +75,13 @@ impl Instruction {
             }
         };
         let (id, amount) = (PaymentId::from_request(request), amount.map_err(DecodeError::new)?);
-        Ok(Self { id, amount, recipient: Recipient::Request(request.clone()), label: PaymentLabel::Plain })
+        Ok(Self::new(id, amount, Recipient::Request(request.clone())))
     }
 
     /// Withdraws `amount` through `paying_bank` to `beneficiary`.
     pub fn for_withdrawal(paying_bank: BankId, amount: Amount, beneficiary: Beneficiary, id: PaymentId) -> Self {
         let recipient = Recipient::Withdrawal { paying_bank, beneficiary: beneficiary.into(), allows_linking: false };
-        Self { id, amount, recipient, label: PaymentLabel::Plain }
+        Self::new(id, amount, recipient)
     }
 
     /// Names the payment by `id`. A request is then paid only if neither it nor `id` has been paid, so a payee that
@@ -88,6 +94,14 @@ impl Instruction {
     /// Puts the payment in `group`.
     pub fn with_group(self, group: PaymentGroup) -> Self {
         Self { label: PaymentLabel::Group(group), ..self }
+    }
+
+    /// Puts the payment in `group`, and fails it with [`crate::Failure::GroupLimit`] if the sum of that group's payments
+    /// would exceed `limit`. That holds for all copies of the wallet, provided that each payment of `group` has a limit.
+    ///
+    /// All such payments are made from subaccount 0, one at a time.
+    pub fn with_limited_group(self, group: PaymentGroup, limit: Amount) -> Self {
+        Self { group_limit: Some(limit), ..self.with_group(group) }
     }
 
     /// Sets whether a withdrawal starts even while banks could attribute it to the account.

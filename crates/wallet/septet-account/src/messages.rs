@@ -231,6 +231,8 @@ pub enum Failure {
     Lost,
     #[error("the id was paid with another amount, recipient or memo")]
     IdConflict,
+    #[error("the payments of the group would exceed its limit")]
+    GroupLimit,
 }
 
 /// Why an [`Input::Pay`] has queued nothing.

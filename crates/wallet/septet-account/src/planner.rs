@@ -5,7 +5,7 @@ use crate::attempts::start_attempt;
 use crate::chains::{Action, list_subaccounts};
 use crate::holds::plan_burn;
 use crate::step::Step;
-use crate::{Account, Failure, PaymentId, Request};
+use crate::{Account, Failure, Instruction, PaymentId, Request, paid_ids};
 use septet_crypto::{Amount, Subaccount};
 use septet_proof::SWEEP_NOTE_COUNT;
 
@@ -70,9 +70,20 @@ fn plan_import(account: &mut Account, step: &mut Step) {
 }
 
 /// Returns whether subaccounts other than 0 may pay. A hold forbids that. So does a state of subaccount 0 that precedes the
-/// announcement, as after lost blocks, because a payment without a name note can still consume it.
+/// announcement, as after lost blocks, because a payment without a name note can still consume it. So does a group limit
+/// in the next payment, which must conflict with every payment of its group that the wallet does not know.
 fn can_pay_in_parallel(account: &Account) -> bool {
-    account.floor.is_none() && account.chains[Subaccount::MAIN].head.is_some_and(|head| head.is_parallel)
+    account.floor.is_none()
+        && account.chains[Subaccount::MAIN].head.is_some_and(|head| head.is_parallel)
+        && account.payments.get_next_waiting().is_none_or(|instruction| instruction.group_limit.is_none())
+}
+
+/// The result holds until the state of subaccount 0 is spent, which ends any attempt at `instruction`.
+fn exceeds_group_limit(step: &mut Step, instruction: &Instruction) -> bool {
+    instruction.label.get_group().zip(instruction.group_limit).is_some_and(|(group, limit)| {
+        let amounts = paid_ids::list_group_payments(step, group).into_iter().map(|payment| payment.terms.amount);
+        amounts.chain([instruction.amount]).sum::<u128>() > limit.into()
+    })
 }
 
 /// Returns whether no subaccount can make the next payment with one note.
@@ -145,6 +156,10 @@ fn list_pending_moves(account: &Account) -> impl Iterator<Item = Amount> {
 fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
     let Some(instruction) = account.payments.get_next_waiting() else { return false };
     let (id, amount) = (instruction.id, u128::from(instruction.amount));
+    if exceeds_group_limit(step, instruction) {
+        account.payments.fail_payment(step, id, Failure::GroupLimit);
+        return true;
+    }
     if amount > account.get_funds() {
         account.payments.fail_payment(step, id, Failure::InsufficientFunds);
         return true;

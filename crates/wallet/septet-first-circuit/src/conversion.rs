@@ -55,7 +55,13 @@ impl PendingPayment {
             }
             _ => return None,
         };
-        Some(Instruction { id, amount, recipient, label: PaymentLabel::from_first_circuit_salt(&self.salt) })
+        Some(Instruction {
+            id,
+            amount,
+            recipient,
+            label: PaymentLabel::from_first_circuit_salt(&self.salt),
+            group_limit: None,
+        })
     }
 }
 

@@ -12,7 +12,7 @@ use crate::{
     error::{ApiError, ErrorCode},
     model::{Failure, Transfer, TransferStatus},
     records::{
-        refunds::check_refund,
+        refunds::{check_refund, list_paid_refunds},
         transfers::{TransferKind, fail_transfer, find_transfer, list_pending_transfers, settle_transfer},
     },
     state::Shop,
@@ -63,10 +63,11 @@ impl Shop {
         Ok(true)
     }
 
-    /// Returns the group of the sale of `refund`, or fails the refund if it exceeds that sale.
+    /// Returns the group of the sale of `refund` and that group's limit, or fails the refund if it exceeds that sale.
     ///
     /// The API may have accepted the refund before the wallet had found those of another copy, or before they committed.
-    async fn check_sale(self: &Arc<Self>, refund: &Transfer) -> Result<Option<PaymentGroup>> {
+    /// The limit lets the wallet refuse the refund if another copy's commits after this check.
+    async fn check_sale(self: &Arc<Self>, refund: &Transfer) -> Result<Option<(PaymentGroup, Amount)>> {
         self.wallet.revoke_other_attempts().await?;
         self.store_feed().await?;
         let (shop, refund) = (self.clone(), refund.clone());
@@ -75,12 +76,21 @@ impl Shop {
             let (code, message) = match check_refund(connection, &refund) {
                 Err(ApiError { code: ErrorCode::ExcessRefund, message }) => ("excess_refund", message),
                 Err(ApiError { code: ErrorCode::PossibleDuplicate, message }) => ("possible_duplicate", message),
-                result => return result.map(|sale| Some(PaymentGroup::from_sale(&sale.uri))),
+                result => {
+                    let sale = result?;
+                    return Ok(Some((list_paid_refunds(connection, &sale.id)?, sale)));
+                }
             };
             shop.announce_transfer(&refund.id);
             fail_transfer(connection, &refund, &Failure::new(code, message)).map(|()| None)
         };
-        Ok(self.database.run_operation(check).await?)
+        let Some((mut paid_refunds, sale)) = self.database.run_operation(check).await? else { return Ok(None) };
+        // The refunds of versions up to 0.2.0 are in no group.
+        let group = PaymentGroup::from_sale(&sale.uri);
+        for payment in self.wallet.list_group_payments(group).await? {
+            paid_refunds.remove(&payment.reference.to_string());
+        }
+        Ok(Some((group, Amount(paid_refunds.into_values().fold(sale.received_minor_units, u64::saturating_sub)))))
     }
 
     /// Returns the instruction of `transfer`, or fails the transfer if it must not be paid.
@@ -93,14 +103,14 @@ impl Shop {
             };
             return Ok(Some(Instruction::for_withdrawal(self.wallet.get_home_bank(), amount, beneficiary, id)));
         }
-        let Some(group) = self.check_sale(transfer).await? else { return Ok(None) };
+        let Some((group, limit)) = self.check_sale(transfer).await? else { return Ok(None) };
         let instruction = transfer.payee.parse().and_then(|request| Instruction::for_request(&request, Some(amount)));
         let instruction = instruction.map_err(|error| WalletError::InvalidInput(format!("invalid payee: {error}")))?;
         if let Some(payment) = self.wallet.find_payment(instruction.id).await? {
             let failure = Failure::for_id_conflict(format!("{} has paid the payee request", payment.reference));
             return self.store_failure(transfer, failure).await.map(|()| None);
         }
-        Ok(Some(instruction.with_group(group).with_id(id)))
+        Ok(Some(instruction.with_limited_group(group, limit).with_id(id)))
     }
 
     /// Makes one attempt at the pending `transfer`. It returns an error other than [`WalletError::Storage`] only if
@@ -127,6 +137,8 @@ impl Shop {
             match failure {
                 // Without a failure, another name has paid the request, which the next instruction reports.
                 None | Some(WalletFailure::AnchorExpired | WalletFailure::Cancelled | WalletFailure::Lost) => {}
+                // The next check of the sale counts the other copy's refund.
+                Some(WalletFailure::GroupLimit) => {}
                 Some(WalletFailure::Frozen) => self.wait_for_wallet(|status| !status.is_frozen).await,
                 Some(failure) => return Err(self.wallet.describe_failure(failure, transfer.minor_units.into())),
             }

@@ -261,10 +261,9 @@ async fn accepts_records_that_are_newer_than_the_database() {
     assert_eq!(page["payments"][0]["reference"], payment["reference"]);
 }
 
-/// A copy checks a refund against its sale once. Here another copy refunds the sale before that refund commits.
+/// A copy has checked a refund against its sale, and another copy refunds the sale before that refund commits.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-#[should_panic(expected = "both copies have refunded the whole sale")]
-async fn known_issue_two_copies_refund_a_sale_once() {
+async fn refunds_a_sale_once_from_two_copies() {
     let network = Network::start().await;
     let (merchant, customer) = tokio::join!(User::create(&network, 5_000), User::create(&network, 10_000));
     let create_terms = async |minor_units: u64| {
@@ -288,5 +287,7 @@ async fn known_issue_two_copies_refund_a_sale_once() {
     merchant.restore_backup(&first_copy);
     let shop = Shop::start(&merchant).await;
     wait_until("the refund ends", async || shop.wait_for_status("refunds/2").await["status"] != "pending").await;
-    assert_eq!(shop.get_object("refunds/2").await["status"], "failed", "both copies have refunded the whole sale");
+    let refund = shop.get_object("refunds/2").await;
+    assert_eq!(refund["error"]["code"], "excess_refund", "{refund}");
+    assert_eq!(shop.get_object("requests/sale").await["refunded_minor_units"], 1_000);
 }

@@ -312,6 +312,32 @@ fn pays_a_name_once_from_two_running_copies() {
     }
 }
 
+/// Both copies have money in many subaccounts, and neither syncs. The payments have different names and requests.
+#[test]
+fn keeps_the_limit_of_a_group_in_two_running_copies() {
+    for seed in 0..8 {
+        let (mut world, copy) = create_parallel_copies();
+        let (previous_count, group) = (count_payments(&world), PaymentGroup::derive("sale"));
+        world.rng = rand::SeedableRng::seed_from_u64(seed);
+        take_results(&mut world, PAYER);
+        for (index, numbers) in [(PAYER, 0..4), (copy, 4..8)] {
+            let create_refund = |number| {
+                let instruction = pay_request(&world.create_request(1, number, 30, u64::MAX));
+                instruction.with_id(create_id(number)).with_limited_group(group, Amount(90))
+            };
+            let instructions = Vec::from_iter(numbers.map(create_refund));
+            world.pay_instructions(index, instructions);
+        }
+        world.run_steps();
+        world.fault_rate = 0.05 * (seed % 2) as f64;
+        world.run_until_idle();
+        world.check_final_state();
+        assert_eq!(count_payments(&world) - previous_count, 3, "seed {seed}");
+        let results = [PAYER, copy].map(|index| take_results(&mut world, index)).concat();
+        assert!(results.iter().all(|result| matches!(result, Ok(30) | Err(Failure::GroupLimit))), "{results:?}");
+    }
+}
+
 #[test]
 fn reports_a_second_name_of_a_paid_request_only_when_a_restore_knows_it() {
     for (settings, loses_alias) in [(Settings::default(), false), (SHOP, false), (SHOP, true)] {

@@ -1,5 +1,7 @@
 //! The limit on a sale's refunds. It counts the wallet's payments too, which an old copy of `transfers` lacks.
 
+use std::collections::HashMap;
+
 use rusqlite::Connection;
 use septet_crypto::encode;
 use septet_wallet::{Destination, PaymentGroup, PaymentLabel, SentPayment};
@@ -40,6 +42,12 @@ fn sum_refunds_except(connection: &Connection, sale: &Request, excluded_keys: Op
 /// Returns the sum of the committed refunds of `sale` that `transfers` does not count.
 pub fn sum_unknown_refunds(connection: &Connection, sale: &Request) -> Result<u64> {
     if sale.received_minor_units == 0 { Ok(0) } else { sum_refunds_except(connection, sale, None) }
+}
+
+/// Returns the amounts of the paid refunds of the request `request_id` in `transfers`, by their references.
+pub fn list_paid_refunds(connection: &Connection, request_id: &str) -> Result<HashMap<String, u64>> {
+    let sql = "SELECT reference, minor_units FROM transfers WHERE request_id = ? AND +reference IS NOT NULL";
+    Ok(connection.prepare_cached(sql)?.query_map([request_id], |row| row.try_into())?.collect::<Result<_, _>>()?)
 }
 
 /// Returns the references and the amounts of the payments without a sale that `transfers` lacks, and that fit the

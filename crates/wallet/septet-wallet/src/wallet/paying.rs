@@ -89,7 +89,9 @@ impl Wallet {
             Failure::LinkableWithdrawal { remaining_ms } => {
                 WalletError::LinkableWithdrawal { remaining_minutes: remaining_ms.div_ceil(60_000) }
             }
-            Failure::AnchorExpired | Failure::Cancelled | Failure::Lost => WalletError::Unpaid(failure.to_string()),
+            Failure::AnchorExpired | Failure::Cancelled | Failure::Lost | Failure::GroupLimit => {
+                WalletError::Unpaid(failure.to_string())
+            }
         }
     }
 
