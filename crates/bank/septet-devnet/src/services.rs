@@ -22,11 +22,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-const RELAY_NAMES: [&str; 2] = ["relay-1", "relay-2"];
-const HOST_NAMES: [&str; 2] = ["host-1", "host-2"];
+/// The number of relays of a new network, and that of its hosts.
+const DEFAULT_COUNT: usize = 2;
 const NETWORK_FILE: &str = "../network.json";
 /// The number of consecutive ports that the services use: one for clients and one for metrics each.
-pub const SERVICE_PORT_COUNT: usize = 2 * (RELAY_NAMES.len() + HOST_NAMES.len());
+pub const SERVICE_PORT_COUNT: usize = 2 * (DEFAULT_COUNT + DEFAULT_COUNT);
 const QUERY_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -71,14 +71,19 @@ impl Service {
 
     /// Lists the relays and then the hosts of a new network in `path`, on loopback ports from `base_port`.
     pub fn list_defaults(path: &Path, base_port: u16) -> Result<Vec<Self>> {
+        Self::list_new(path, base_port, DEFAULT_COUNT, DEFAULT_COUNT)
+    }
+
+    /// Like [`Self::list_defaults`], with `relay_count` relays and `host_count` hosts.
+    pub fn list_new(path: &Path, base_port: u16, relay_count: usize, host_count: usize) -> Result<Vec<Self>> {
         let mut addresses = (base_port..=u16::MAX).map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
         let mut take_address = || addresses.next().context("the services need ports above 65535");
-        let create_service = |(role, name): (_, &str)| {
+        let create_service = |(role, name): (_, String)| {
             let (address, metrics_address) = (take_address()?, take_address()?);
-            Ok(Self { role, name: name.into(), address, metrics_address, path: path.join(name) })
+            Ok(Self { role, path: path.join(&name), name, address, metrics_address })
         };
-        let names = RELAY_NAMES.map(|name| ("relay", name)).into_iter().chain(HOST_NAMES.map(|name| ("mailbox", name)));
-        names.map(create_service).collect()
+        let relays = list_names("relay").take(relay_count).map(|name| ("relay", name));
+        relays.chain(list_names("host").take(host_count).map(|name| ("mailbox", name))).map(create_service).collect()
     }
 
     /// Writes the settings and keys of a service that clients reach at `public_address`, with TLS unless that is loopback.
@@ -103,6 +108,30 @@ impl Service {
     }
 }
 
+fn list_names(prefix: &'static str) -> impl Iterator<Item = String> {
+    (1..).map(move |number| format!("{prefix}-{number}"))
+}
+
+/// Lists the directories `prefix-N` in `path` that have settings. Those beyond the default count end at the first gap.
+fn list_directories(path: &Path, prefix: &'static str, has_settings: fn(&Path) -> bool) -> Vec<PathBuf> {
+    let list_paths = || list_names(prefix).map(|name| path.join(name));
+    let defaults = list_paths().take(DEFAULT_COUNT).filter(|path| has_settings(path));
+    defaults.chain(list_paths().skip(DEFAULT_COUNT).take_while(|path| has_settings(path))).collect()
+}
+
+fn read_services(path: &Path) -> Result<Vec<Service>> {
+    let read_relay = |path: PathBuf| {
+        let RelayConfig { name, listen, metrics_listen, .. } = RelayConfig::read(&path)?;
+        Ok(Service { role: "relay", name, address: listen, metrics_address: metrics_listen, path })
+    };
+    let read_host = |path: PathBuf| {
+        let HostConfig { name, listen, metrics_listen, .. } = HostConfig::read(&path)?;
+        Ok(Service { role: "mailbox", name, address: listen, metrics_address: metrics_listen, path })
+    };
+    let relays = list_directories(path, "relay", RelayConfig::exists).into_iter().map(read_relay);
+    relays.chain(list_directories(path, "host", HostConfig::exists).into_iter().map(read_host)).collect()
+}
+
 /// Creates in `path` the gateway keys and the services that do not exist yet, and returns a directory with all of them.
 pub(crate) fn create_services(
     path: &Path,
@@ -123,6 +152,8 @@ pub(crate) fn create_services(
         if !RelayConfig::exists(&service.path) && !HostConfig::exists(&service.path) {
             service.create_directory(service.address, time_ms, rng)?;
         }
+    }
+    for service in read_services(path)? {
         entries.push(files::read_json(&service.path.join(DirectoryEntry::FILE_NAME))?);
     }
     Ok(ServiceDirectory::from_entries(version, entries)?)
@@ -131,18 +162,7 @@ pub(crate) fn create_services(
 impl Devnet {
     /// Lists the services whose settings exist.
     pub fn list_services(&self) -> Result<Vec<Service>> {
-        let paths = RELAY_NAMES.into_iter().map(|name| self.path.join(name)).filter(|path| RelayConfig::exists(path));
-        let read_relay = |path: PathBuf| {
-            let RelayConfig { name, listen, metrics_listen, .. } = RelayConfig::read(&path)?;
-            Ok(Service { role: "relay", name, address: listen, metrics_address: metrics_listen, path })
-        };
-        let host_paths =
-            HOST_NAMES.into_iter().map(|name| self.path.join(name)).filter(|path| HostConfig::exists(path));
-        let read_host = |path: PathBuf| {
-            let HostConfig { name, listen, metrics_listen, .. } = HostConfig::read(&path)?;
-            Ok(Service { role: "mailbox", name, address: listen, metrics_address: metrics_listen, path })
-        };
-        paths.map(read_relay).chain(host_paths.map(read_host)).collect()
+        read_services(&self.path)
     }
 
     /// Creates the services of a network that has no directory, and returns the one for [`Self::publish_directory`].

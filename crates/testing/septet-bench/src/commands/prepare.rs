@@ -13,9 +13,12 @@ use septet_console::{Credentials, model::OfficerRole, provision_test_officers};
 use septet_crypto::{BANK_COUNT, BankId, Digest, hash_value};
 use septet_devnet::Service;
 use std::{
-    net::{IpAddr, ToSocketAddrs},
+    net::{IpAddr, Ipv4Addr, ToSocketAddrs},
     path::PathBuf,
 };
+
+/// A service directory needs this many relays, and a mailbox this many hosts.
+const MIN_SERVICE_COUNT: usize = 2;
 
 #[derive(clap::Args)]
 pub struct PrepareCommand {
@@ -28,10 +31,10 @@ pub struct PrepareCommand {
     /// further host runs a worker; without one, the first host does
     #[arg(long = "bank", required = true, value_name = "HOST[,WORKER_HOST...]", value_parser = resolve_hosts)]
     banks: Vec<BankHosts>,
-    /// The host of a relay; give it twice. The default is the loopback address, on which `run` starts the relays
+    /// The host of a relay; give it at least twice. The default is two relays on the loopback address, which `run` starts
     #[arg(long = "relay", value_name = "HOST", value_parser = resolve_host)]
     relays: Vec<IpAddr>,
-    /// The same for the two mailbox hosts
+    /// The same for the mailbox hosts
     #[arg(long = "mailbox", value_name = "HOST", value_parser = resolve_host)]
     mailboxes: Vec<IpAddr>,
     /// The first port of bank 1. The banks, and then the relays and mailbox hosts, use consecutive ports, so they can share a host
@@ -54,16 +57,10 @@ impl PrepareCommand {
             u16::try_from(usize::from(self.base_port) + port_counts.sum::<usize>()).context("--base-port is too high")
         };
         let service_port = get_port_after(BANK_COUNT)?;
-        let mut services = Service::list_defaults(&self.directory, service_port)?;
-        for (option, addresses, is_relay) in [("--relay", &self.relays, true), ("--mailbox", &self.mailboxes, false)] {
-            let selected = Vec::from_iter(services.iter_mut().filter(|service| service.is_relay() == is_relay));
-            let (count, expected_count) = (addresses.len(), selected.len());
-            ensure!(
-                count == 0 || count == expected_count,
-                "{option} is given {count} times, expected {expected_count}"
-            );
-            selected.into_iter().zip(addresses).for_each(|(service, ip)| service.address.set_ip(*ip));
-        }
+        let relays = select_service_hosts("--relay", &self.relays)?;
+        let mailboxes = select_service_hosts("--mailbox", &self.mailboxes)?;
+        let mut services = Service::list_new(&self.directory, service_port, relays.len(), mailboxes.len())?;
+        services.iter_mut().zip([relays, mailboxes].concat()).for_each(|(service, ip)| service.address.set_ip(ip));
         let create_layout = |bank: BankId| {
             let base_port = get_port_after(bank.to_index())?;
             let mut layout = BankLayout::new(bank, &self.banks[bank.to_index()], base_port)?;
@@ -87,6 +84,16 @@ impl PrepareCommand {
         println!("ledger_id {}\nbase_digest {}", devnet.network.genesis.get_ledger_id(), base.digest);
         Ok(())
     }
+}
+
+/// Returns the `addresses` that `option` has given, or the default ones.
+fn select_service_hosts(option: &str, addresses: &[IpAddr]) -> Result<Vec<IpAddr>> {
+    let count = addresses.len();
+    if count == 0 {
+        return Ok(vec![Ipv4Addr::LOCALHOST.into(); MIN_SERVICE_COUNT]);
+    }
+    ensure!(count >= MIN_SERVICE_COUNT, "{option} is given {count} times, expected at least {MIN_SERVICE_COUNT}");
+    Ok(addresses.to_vec())
 }
 
 /// Replaces the officers' random API tokens with ones that a generator on another machine derives too.
