@@ -28,7 +28,17 @@ These were compared by argument. Only the last was built, and nothing was measur
 - **An answer that does not match the person is shown as such, and not refused.** Two releases could match differently, and an honest bank's accounts would then be lost.
 - **An ambiguous date of birth is refused.** A search field tries both readings of `04/03/1985`. An order that did so would disclose people whom the court has not named.
 
+## Review
+
+A model that had not written the search read it, and found two ways to get a signed "no match" from an honest bank. `reports_an_account_that_a_second_console_has_just_registered` showed both before the fixes.
+
+| Find | Fix |
+|---|---|
+| One name had to contain every word of the other. `Dr. Anna Müller` and `MUELLER<<ANNA` thus missed `Anna Maria Müller` | A name is also compared without its leading titles, and with punctuation as spaces. Matching any two common words was rejected, because it discloses twins with a common middle name |
+| A console answered without the accounts that a second console had registered since its last periodic read of the ledger, and did not count them as unsearched | It reads the bank's actions before each answer |
+
 ## Not solved
 
 Words match by their start, as in every search, so `Ann Berg` also finds `Anna Berger` with the same date of birth. The reviewers see the text, and the result shows such people separately.
+The list of titles is finite, and two names that each have a word that the other lacks do not match.
 The time that a bank takes to answer is not padded.

@@ -8,11 +8,14 @@ use std::{
 use commonware_runtime::Supervisor as _;
 use septet_console::{ErrorCode, model::*};
 use septet_crypto::{AccountId, AccountKey, OrderId, encode};
-use septet_escrow::IdentityRecord;
+use septet_escrow::{IdentityCiphertext, IdentityRecord};
 use septet_evidence::person::PersonBundle;
-use septet_ledger::{CommitteeChain, OrderKind, Role};
+use septet_ledger::{
+    BankAction, CommitteeChain, Operation, OrderKind, Registration, Role, SignedAction, view::GetStatus,
+};
 use septet_link::{Client, TokioContext};
 use septet_messages::{console::*, person::SignedAnswer};
+use septet_process::BankConnection;
 
 use crate::{commands::*, common::wait_until, consoles::*};
 
@@ -224,4 +227,27 @@ async fn check_searches(context: TokioContext) -> anyhow::Result<()> {
 fn finds_the_accounts_of_a_person() {
     let runtime_directory = tempfile::tempdir().unwrap();
     septet_link::run_process(runtime_directory.path(), 2, check_searches).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_an_account_that_a_second_console_has_just_registered() {
+    let consoles = Consoles::start().await;
+    let account_id = register_person(&consoles, 2, 1, ["Anna Maria Müller", "1985-03-04", "T1"]).await;
+    let directory = consoles.devnet.get_bank(to_bank(3));
+    let register_account = async |connection: BankConnection| {
+        let escrow_key = connection.validator.run_query(GetStatus, TIMEOUT).await?.parameters.escrow_key.unwrap();
+        let (account_key, ledger_id) = (AccountKey(2.into()), directory.genesis.get_ledger_id());
+        let (account_id, record) = (AccountId::derive(&account_key, to_bank(3)), IdentityRecord::default());
+        let identity = IdentityCiphertext::encrypt(&record, &escrow_key, ledger_id, account_id, &mut rand::rng())?;
+        let action = BankAction::Register(Box::new(Registration { account_key, identity }));
+        let signed = SignedAction::sign(&ledger_id, to_bank(3), action, &directory.secrets.read_approval_key()?);
+        Ok(connection.workers.submit_operation(Operation::Bank(signed), TIMEOUT).await?)
+    };
+    let request = create_request("P-1", ["Dr. Anna Müller", "1985-03-04", ""]);
+    let order_id = consoles.propose_order(&request, &APPROVERS[..4]).await;
+    run_on_connection(directory, register_account);
+    consoles.approve_order(order_id, &[5]).await;
+    let result = wait_for_result(&consoles, order_id, 7).await;
+    let expected_gap = "Bank 3 has lost identity records; accounts not searched: 1.".to_owned();
+    assert_eq!((list_accounts(&result), result.gaps), (vec![(1, 2, account_id)], vec![expected_gap]));
 }

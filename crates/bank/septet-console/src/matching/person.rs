@@ -8,6 +8,13 @@ use crate::{
     model::{IdentityRecord, Person},
 };
 
+/// These count only at the start of a name, because some are also family names.
+const TITLES: [&str; 21] = [
+    "dame", "dipl", "dott", "dr", "frau", "herr", "herrn", "ing", "mag", "med", "miss", "mlle", "mme", "mr", "mrs",
+    "ms", "prof", "rev", "sig", "sir", "sra",
+];
+const NAME_SUFFIXES: [&str; 4] = ["esq", "jr", "phd", "sr"];
+
 /// Returns the record that `person` would have, without an address.
 pub(crate) fn to_identity(person: &Person) -> IdentityRecord {
     let Person { name, date_of_birth, identity_number } = person.clone();
@@ -23,9 +30,23 @@ pub(crate) fn has_same_number(first: &IdentityRecord, second: &IdentityRecord) -
                 && is_transliteration(&first.identity_number, &second.identity_number)))
 }
 
-/// Either name may have a middle name that the other lacks.
+/// Returns the words of `name` without titles, unless fewer than two are left. Any punctuation separates words.
+fn remove_titles(name: &str) -> Option<String> {
+    let name = name.to_lowercase();
+    let is_separator = |character: char| {
+        character.is_whitespace() || character.is_ascii_punctuation() || matches!(character, '\u{2010}'..='\u{2015}')
+    };
+    let words = name.split(is_separator).filter(|word| !word.is_empty() && !NAME_SUFFIXES.contains(word));
+    let words = Vec::from_iter(words.skip_while(|word| TITLES.contains(word)));
+    (words.len() > 1).then(|| words.join(" "))
+}
+
+/// Either name may have a middle name that the other lacks, and both may have titles.
 pub(crate) fn has_same_name_and_birth(first: &IdentityRecord, second: &IdentityRecord) -> bool {
-    let contains_name = |text: &str, name: &str| SearchPattern::from_text(name).matches_text(text);
+    let contains_name = |text: &str, name: &str| {
+        let is_match = |name: &str| SearchPattern::from_text(name).matches_text(text);
+        is_match(name) || remove_titles(name).is_some_and(|name| is_match(&name))
+    };
     !first.date_of_birth.is_empty()
         && first.date_of_birth == second.date_of_birth
         && (contains_name(&first.name, &second.name) || contains_name(&second.name, &first.name))
@@ -61,6 +82,13 @@ mod tests {
         for (fields, expected) in [
             (["MUELLER, Anna", "1985-03-04", ""], [false, true]),
             (["Anna Maria Luise Muller", "1985-03-04", "X1"], [false, true]),
+            (["Frau Prof. Dr. Anna Müller", "1985-03-04", ""], [false, true]),
+            (["MUELLER<<ANNA", "1985-03-04", ""], [false, true]),
+            (["Müller/Anna", "1985-03-04", ""], [false, true]),
+            (["Anna Herr", "1985-03-04", ""], [false, false]),
+            (["Maria-Anna Müller-Schmidt", "1985-03-04", ""], [false, true]),
+            (["Dr. Berta Müller", "1985-03-04", ""], [false, false]),
+            (["Dr.", "1985-03-04", ""], [false, false]),
             (["Anna Müller", "1985-04-03", ""], [false, false]),
             (["Berta Müller", "1985-03-04", ""], [false, false]),
             (["", "", "t22000129"], [true, false]),

@@ -117,7 +117,8 @@ impl Console {
             let books = Books::new(&environment, &banks, &ledger, &operations, &audit_log, &transfers);
             let order_store = OrderStore::new(&environment);
             let holds = Holds::new(&environment, &ledger, &operations, &audit_log, &order_store);
-            let persons = Persons::new(&environment, &ledger, &peers, &audit_log, &customers, &order_store);
+            let persons =
+                Persons::new(&environment, &ledger, &operations, &peers, &audit_log, &customers, &order_store);
             let results =
                 Results::new(&environment, &banks, &ledger, &operations, &audit_log, &order_store, &holds, &persons);
             let orders = Orders::new(&environment, &banks, &ledger, &peers, &audit_log, &order_store, &holds, &results);

@@ -53,6 +53,8 @@ impl Persons {
     ) -> Result<SignedAnswer> {
         // Until then a restored database lacks accounts, and does not know it.
         require!(self.reconciliation.initialized(), Unavailable, "the console has not reconciled with the ledger");
+        // A second console may have registered accounts. This bank's ledger has the order, and thus all of those.
+        self.operations.read_committed_actions().await?;
         let person = self.load_person(order_id)?.person;
         // An identity that is entered again between the two reads is then counted or found.
         let unsearched_count = self.customers.count_unidentified_accounts()?;

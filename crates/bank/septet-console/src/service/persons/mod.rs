@@ -13,7 +13,8 @@ use tokio::sync::SetOnce;
 pub(crate) use self::intake::normalize_person;
 use crate::{
     service::{
-        Environment, audit::AuditLog, customers::Customers, ledger::Ledger, order_store::OrderStore, peers::Peers,
+        Environment, audit::AuditLog, customers::Customers, ledger::Ledger, operations::Operations,
+        order_store::OrderStore, peers::Peers,
     },
     storage::Storage,
 };
@@ -25,6 +26,7 @@ pub(crate) struct Persons {
     console_key: Arc<SigningKey>,
     reconciliation: Arc<SetOnce<()>>,
     ledger: Arc<Ledger>,
+    operations: Arc<Operations>,
     peers: Arc<Peers>,
     audit_log: Arc<AuditLog>,
     customers: Arc<Customers>,
@@ -35,6 +37,7 @@ impl Persons {
     pub fn new(
         environment: &Environment,
         ledger: &Arc<Ledger>,
+        operations: &Arc<Operations>,
         peers: &Arc<Peers>,
         audit_log: &Arc<AuditLog>,
         customers: &Arc<Customers>,
@@ -47,6 +50,7 @@ impl Persons {
             console_key: environment.console_key.clone(),
             reconciliation: environment.reconciliation.clone(),
             ledger: ledger.clone(),
+            operations: operations.clone(),
             peers: peers.clone(),
             audit_log: audit_log.clone(),
             customers: customers.clone(),
