@@ -24,7 +24,9 @@ inquiry, and ignores later ones. Execution checks the same hash, so the argument
 
 The limit of 500,000 operations also counted those in the month after the period. Empty operations in that month thus failed every statement of the period, however short, and so did the traffic of a large shop.
 Only operations within the period now fail a statement, and the search for late notes is truncated. A modified wallet gains nothing by that, since it can already absorb a note later or never.
-The test covers the selection of indexes, not a ledger of that size. A statement says that this truncation exists, but not whether it has occurred.
+
+A statement at first said only that this truncation exists. The attested trace now has each affected account's first unread operation, which costs one more read for each truncated chain. A complete search was rejected, because
+an account could then make every custodian read a month of empty operations. `traces_the_first_operation_that_a_truncated_search_has_not_read` lowers the limit, and no test has a ledger of the full size.
 
 ## A future period disclosed today's balances
 

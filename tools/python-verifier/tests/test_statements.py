@@ -6,8 +6,11 @@ import subprocess
 
 import pytest
 
-from septet_verifier.encoding import VerificationError
+from septet_verifier.encoding import Reader, VerificationError, encode_integer, encode_list
+from septet_verifier.operations import StatementScope
+from septet_verifier.statement import decrypt_statements
 from septet_verifier.statement_bundle import verify_statement_bundle
+from septet_verifier.trace import SearchEnd, read_trace
 
 
 @pytest.mark.parametrize("name", ["statement", "court-statement"])
@@ -24,6 +27,16 @@ def test_decrypts_the_same_rows_as_the_console(outputs, name):
     assert expected <= debits
     assert (report["kind"], report["cheating_banks"]) == ("statement", [])
     assert len(report["attesting_banks"]) >= 5
+
+
+def test_reports_the_end_of_the_search_for_its_account_only():
+    account_ids = [bytes([number]) * 32 for number in (1, 2)]
+    search_end = account_ids[1] + encode_integer(7, 8) + bytes.fromhex("0000000A") + encode_integer(9, 8)
+    reader = Reader(encode_integer(0, 4) + encode_list([]) * 6 + encode_list([search_end]))
+    trace = read_trace(reader)
+    reader.check_end()
+    statements = decrypt_statements(StatementScope(account_ids, 0, 1), trace, {})
+    assert [statement.search_end for statement in statements] == [None, SearchEnd("P7-0000000A", 9)]
 
 
 def test_rejects_any_changed_or_further_byte(outputs, genesis):

@@ -36,6 +36,6 @@ pub use sealed_bundle::{RecordKey, SealedBundle, check_sealed_bundle};
 pub use summary::{BankSummary, Summary};
 pub use tracing::{
     AccountStatement, Balances, CollectedStatement, MAX_TRACED_OPERATIONS, MonthTracingKeys, SealedStatement,
-    Statement, StatementBundle, StatementRow, StatementRowKind, TooManyOperations, Trace, TraceChunk, Tracer,
-    TracingTargets, VerifiedStatement, list_traced_months,
+    SearchEnd, Statement, StatementBundle, StatementRow, StatementRowKind, TooManyOperations, Trace, TraceChunk,
+    Tracer, TracingTargets, VerifiedStatement, list_traced_months,
 };

@@ -8,7 +8,7 @@ from .jubjub import P, Point
 from .operations import StatementScope
 from .poseidon import BALANCE_PAD_DOMAIN, TRACING_KEY_DOMAIN, permute_state
 from .rows import decrypt_escrow
-from .trace import BALANCES, ESCROWS, TRACING, Movement, State, Trace, TracedOperation
+from .trace import BALANCES, ESCROWS, TRACING, Movement, SearchEnd, State, Trace, TracedOperation
 
 # The secrets of all chunks with one purpose and month, in order.
 Secrets = Mapping[tuple[int, int | None], Iterator[Point]]
@@ -37,6 +37,8 @@ class AccountStatement:
     opening_balance: int | None
     closing_balance: int | None
     rows: list[StatementRow]
+    # Unless it is None, the rows can lack money of the period that this operation or a later one has absorbed.
+    search_end: SearchEnd | None
 
 
 @dataclass
@@ -101,7 +103,7 @@ def create_row(movement: Movement, balance: int | None) -> StatementRow:
     return StatementRow(*fields, movement.amount, balance)
 
 
-def finish_booking(account_id: bytes, opened_ms: int | None, booking: Booking) -> AccountStatement:
+def finish_booking(account_id: bytes, trace: Trace, booking: Booking) -> AccountStatement:
     balance, rows = booking.opening_balance, []
     for movement in booking.booked:
         balance += get_signed_amount(movement)
@@ -110,7 +112,9 @@ def finish_booking(account_id: bytes, opened_ms: int | None, booking: Booking) -
     is_known = booking.has_all_subaccounts or bool(booking.balances)
     opening, closing = (booking.opening_balance, balance) if is_known else (None, None)
     rows = [row for row in rows if row.amount]
-    return AccountStatement(account_id, opened_ms, booking.has_all_subaccounts, opening, closing, rows)
+    opened_ms = trace.openings[account_id].time_ms if account_id in trace.openings else None
+    search_end = trace.search_ends.get(account_id)
+    return AccountStatement(account_id, opened_ms, booking.has_all_subaccounts, opening, closing, rows, search_end)
 
 
 def has_all_subaccounts(account_id: bytes, scope: StatementScope, trace: Trace) -> bool:
@@ -137,8 +141,7 @@ def decrypt_statements(scope: StatementScope, trace: Trace, secrets: Secrets) ->
         book_operation(get_booking(operation.state.account_id), operation, balance, secrets)
     for account_id, movement in trace.other_movements:
         get_booking(account_id).others.append(decrypt_movement(account_id, movement, secrets))
-    opening_times = {account_id: opening.time_ms for account_id, opening in trace.openings.items()}
-    statements = [finish_booking(key, opening_times.get(key), booking) for key, booking in bookings.items()]
+    statements = [finish_booking(account_id, trace, booking) for account_id, booking in bookings.items()]
     times = (row.time_ms for statement in statements for row in statement.rows)
     require(all(scope.start_ms <= time_ms < scope.end_ms for time_ms in times), "a row is outside the period")
     return statements

@@ -55,6 +55,14 @@ class TracedOperation:
 
 
 @dataclass(frozen=True)
+class SearchEnd:
+    """The first operation of an account that the search for late notes has not read."""
+
+    reference: str
+    time_ms: int
+
+
+@dataclass(frozen=True)
 class Trace:
     group_index: int
     months: list[int]
@@ -63,6 +71,7 @@ class Trace:
     operations: list[TracedOperation]
     # The notes that were absorbed after the period, and then the seizures, each with its account.
     other_movements: list[tuple[bytes, Movement]]
+    search_ends: dict[bytes, SearchEnd]
 
     def list_states(self) -> list[State]:
         return self.initial_states + [operation.state for operation in self.operations]
@@ -142,7 +151,9 @@ def read_trace(reader: Reader) -> Trace:
     openings = dict(reader.read_list(read_opening))
     initial_states, operations = reader.read_list(read_state), reader.read_list(read_operation)
     late_notes = reader.read_list(lambda reader: (reader.read_array(32), read_note(reader)))
-    return Trace(group_index, months, openings, initial_states, operations, late_notes + reader.read_list(read_seizure))
+    other_movements = late_notes + reader.read_list(read_seizure)
+    search_ends = reader.read_list(lambda reader: (reader.read_array(32), SearchEnd(*read_entry_fields(reader)[1:])))
+    return Trace(group_index, months, openings, initial_states, operations, other_movements, dict(search_ends))
 
 
 def split_points(purpose: int, month: int | None, points: list[Point]) -> Iterator[TraceChunk]:

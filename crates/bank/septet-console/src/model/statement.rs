@@ -114,6 +114,8 @@ pub struct StatementPage {
     pub accounts: Vec<AccountSummary>,
     /// The banks that attest that their own ledger has exactly these operations of the accounts.
     pub attesting_banks: Vec<BankId>,
+    /// Describes each account whose search for later absorptions was truncated, and what its rows can thus lack.
+    pub gaps: Vec<String>,
     /// The matching rows, by account.
     pub rows: Page<AccountRow>,
 }

@@ -7,7 +7,9 @@ use lru::LruCache;
 use parking_lot::Mutex;
 use septet_crypto::{BANK_COUNT, BankId, Month, OrderId, QUORUM, Signature};
 use septet_escrow::{SealedChunk, SignedShareChunk};
-use septet_evidence::{MonthTracingKeys, TraceChunk, Tracer, TracingTargets, fetch_month_keys, list_traced_months};
+use septet_evidence::{
+    MAX_TRACED_OPERATIONS, MonthTracingKeys, TraceChunk, Tracer, TracingTargets, fetch_month_keys, list_traced_months,
+};
 use septet_link::{Environment, run_blocking};
 use septet_messages::custodian::{CustodianResponse, ShareRefusal, TraceChunkId, TraceRequest, TraceStep};
 use septet_messages::validator::ValidatorClient;
@@ -94,7 +96,12 @@ impl<E: Environment> ShareService<E> {
 
 impl<E: Environment> Call<'_, E> {
     fn get_tracer(&self) -> Tracer<'_, E, ValidatorClient> {
-        Tracer { context: &self.service.context, ledger: &self.service.validator, order: &self.authorized.order }
+        Tracer {
+            context: &self.service.context,
+            ledger: &self.service.validator,
+            order: &self.authorized.order,
+            max_later_operations: MAX_TRACED_OPERATIONS,
+        }
     }
 
     async fn run_with_permit<T>(&self, work: impl Future<Output = T>) -> T {

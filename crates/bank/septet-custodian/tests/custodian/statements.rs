@@ -7,7 +7,8 @@ use rand::RngExt;
 use septet_crypto::{AccountId, Amount, BankId, Digest, EscrowPoint, KeyEpoch, Month, OrderId, QUORUM, decode, encode};
 use septet_escrow::{BadShareEvidence, ResultSecretKey};
 use septet_evidence::{
-    CollectedStatement, SealedStatement, StatementBundle, StatementRowKind as Kind, VerifiedStatement,
+    CollectedStatement, SealedStatement, SearchEnd, StatementBundle, StatementRowKind as Kind, Tracer,
+    VerifiedStatement,
 };
 use septet_ledger::{
     execution::{LedgerState, Outcome},
@@ -16,6 +17,7 @@ use septet_ledger::{
 };
 use septet_messages::custodian::*;
 use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 const DAY_MS: u64 = 86_400_000;
@@ -212,6 +214,43 @@ fn agrees_with_the_model_over_months_with_a_late_key() {
             (account, Amount(operations.iter().map(|operation| operation.balance).sum()))
         };
         assert_eq!((balances.sequence, balances.sums), (sequence, accounts.map(add_balances).into()));
+    });
+}
+
+#[test]
+fn traces_the_first_operation_that_a_truncated_search_has_not_read() {
+    run_test(async |network| {
+        let mut model = start_model(network, 2, 8).await;
+        advance_time(network, DAY_MS).await;
+        for (account_index, subaccount, notes) in [(0, 0, vec![0]), (1, 0, vec![1])] {
+            model
+                .commit_step(&network.ledger.get_state(), Step { account_index, subaccount, notes, ..Step::default() });
+        }
+        for subaccount in [1, 0, 1, 1, 0, 0] {
+            model.commit_step(&network.ledger.get_state(), Step { subaccount, ..Step::default() });
+        }
+        let (order_id, _) = commit_action(network, OrderAction::Statement(create_scope(&model.account_ids, 0, DAY_MS)));
+        let bundle = collect_statement(network, order_id).await.0.bundle;
+        let verified = verify_against_model(&model, &bundle);
+        assert_eq!((verified.statement.count_rows(), verified.statement.list_gaps()), (2, Vec::new()));
+
+        // The subaccounts of the first account have 4 and 3 operations, and the second account has 1.
+        let (order, collector) = (Arc::new(verified.order), network.create_collector(1));
+        for (max_later_operations, expected_index) in [(8, None), (7, Some(7)), (5, Some(5)), (3, Some(3))] {
+            let tracer =
+                Tracer { context: &network.context, ledger: &collector.ledger, order: &order, max_later_operations };
+            let targets = tracer.find_targets(0, vec![Month(0)]).await.unwrap().unwrap();
+            let shares = bundle.shares[0].clone().try_into().unwrap();
+            let secrets = targets.find_chunk(Month(0)).unwrap().recover_secrets(&order, &bundle.keys, &shares).unwrap();
+            let keys = [(Month(0), targets.derive_keys(Month(0), &secrets))].into();
+            let trace = tracer.trace_accounts(targets, &keys).await.unwrap();
+            let expected = expected_index.map(|index: usize| {
+                let entry = model.operations[index].entry;
+                (model.account_ids[0], SearchEnd { reference: entry.to_reference(), time_ms: entry.time_ms })
+            });
+            assert_eq!(*trace.get_search_ends(), expected.into_iter().collect(), "limit {max_later_operations}");
+            assert_eq!(trace == bundle.trace, expected.is_none());
+        }
     });
 }
 

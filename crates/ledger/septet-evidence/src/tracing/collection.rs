@@ -259,7 +259,12 @@ impl<E: Environment, L: LedgerSource> Attempt<'_, E, L> {
     }
 
     fn get_tracer(&self) -> Tracer<'_, E, L> {
-        Tracer { context: self.context, ledger: &self.collector.ledger, order: &self.order }
+        Tracer {
+            context: self.context,
+            ledger: &self.collector.ledger,
+            order: &self.order,
+            max_later_operations: super::MAX_TRACED_OPERATIONS,
+        }
     }
 
     /// Repeats `read` until the validator has answered all its queries.

@@ -17,5 +17,5 @@ pub use balances::Balances;
 pub use bundle::{SealedStatement, StatementBundle, VerifiedStatement};
 pub use collection::CollectedStatement;
 pub use statement::{AccountStatement, Statement, StatementRow, StatementRowKind};
-pub use trace::{MonthTracingKeys, Trace, TraceChunk, TracingTargets};
+pub use trace::{MonthTracingKeys, SearchEnd, Trace, TraceChunk, TracingTargets};
 pub use tracer::{MAX_TRACED_OPERATIONS, TooManyOperations, Tracer, list_traced_months};

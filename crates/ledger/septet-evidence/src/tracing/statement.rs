@@ -1,6 +1,6 @@
 //! Decrypts a [`Trace`] to a statement of each account. This does no I/O.
 
-use super::trace::{Credit, Debit, Secrets, Trace, TracedNote, TracedOperation};
+use super::trace::{Credit, Debit, SearchEnd, Secrets, Trace, TracedNote, TracedOperation};
 use crate::format_time;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -90,6 +90,8 @@ pub struct AccountStatement {
     pub closing_balance: Option<u128>,
     /// The rows with a balance in the order in which they changed it, and then the others by time.
     pub rows: Vec<StatementRow>,
+    /// If present, the rows can lack money of the period that this operation or a later one has absorbed.
+    pub search_end: Option<SearchEnd>,
 }
 
 /// The result of a statement order.
@@ -188,7 +190,7 @@ impl Booking {
         Ok(())
     }
 
-    fn finish(mut self, account: AccountId, opened_ms: Option<u64>) -> AccountStatement {
+    fn finish(mut self, account: AccountId, opened_ms: Option<u64>, search_end: Option<SearchEnd>) -> AccountStatement {
         let mut balance = self.opening_balance;
         for row in &mut self.booked_rows {
             balance = balance.strict_add_signed(row.get_signed_amount());
@@ -208,6 +210,7 @@ impl Booking {
                 .chain(self.other_rows)
                 .filter(|row| row.amount != Amount::ZERO)
                 .collect(),
+            search_end,
         }
     }
 }
@@ -235,8 +238,8 @@ impl Statement {
     pub const LIMITS: &[&str] = &[
         "An incoming payment, a deposit or the proceeds of a seizure are missing from the rows and the balances until the \
          account's wallet has absorbed them, which it may put off until it pays. The statement has those that were absorbed \
-         before the order and by the end of the month after the period. If the accounts made more than 500,000 operations \
-         in that time, it has those that the earliest operations of each subaccount absorbed.",
+         before the order and by the end of the month after the period, unless it says that the search of an \
+         account has ended earlier.",
         "Payments that the account made with a wallet of version 0.3.0 or earlier are missing, as is the money that such \
          a wallet has spent or still holds.",
         "Money that was received before the period and absorbed within it appears as earlier funds or in the opening \
@@ -285,7 +288,8 @@ impl Statement {
                 .push(StatementRow { counterparty: Some(seizure.recipient), ..row });
         }
         let finish = |(account, booking): (_, Booking)| {
-            booking.finish(account, openings.get(&account).map(|opening| opening.time_ms))
+            let opened_ms = openings.get(&account).map(|opening| opening.time_ms);
+            booking.finish(account, opened_ms, trace.search_ends.get(&account).copied())
         };
         let statement = Self { accounts: bookings.into_iter().map(finish).collect() };
         let mut rows = statement.accounts.iter().flat_map(|account| &account.rows);
@@ -298,7 +302,22 @@ impl Statement {
         self.accounts.iter().map(|account| account.rows.len()).sum()
     }
 
-    /// Lists each account's opening balance, rows and closing balance, with amounts in units of `currency`.
+    /// Describes what each account can lack beyond [`Self::LIMITS`].
+    pub fn list_gaps(&self) -> Vec<String> {
+        let describe_gap = |statement: &AccountStatement| {
+            let SearchEnd { reference, time_ms } = statement.search_end?;
+            Some(format!(
+                "The accounts made too many operations after the period, so the search of account {} has ended before \
+                 {reference} of {}. Its rows can lack incoming money that it absorbed from then on. The payers' \
+                 statements have those payments.",
+                statement.account,
+                format_time(time_ms)
+            ))
+        };
+        self.accounts.iter().filter_map(describe_gap).collect()
+    }
+
+    /// Lists each account's opening balance, rows, closing balance and end of the search, with amounts in units of `currency`.
     pub fn list_cells(&self, currency: &Currency) -> impl Iterator<Item = Vec<Cell>> {
         self.accounts.iter().flat_map(move |statement| {
             let create_row = move |texts: [Option<String>; 5], amounts: [Option<u128>; 3]| {
@@ -322,7 +341,15 @@ impl Statement {
                 create_row([time, reference, kind, counterparty, bank], [credit, debit, row.balance])
             });
             let opening = [create_balance_row("Opening", statement.opening_balance)];
-            opening.into_iter().chain(rows).chain([create_balance_row("Closing", statement.closing_balance)])
+            let closing = [create_balance_row("Closing", statement.closing_balance)];
+            let search_end = statement.search_end.map(|SearchEnd { reference, time_ms }| {
+                let label = "End of the search (money that was absorbed from here on can be missing)".into();
+                create_row(
+                    [Some(format_time(time_ms)), Some(reference.to_string()), Some(label), None, None],
+                    [None; 3],
+                )
+            });
+            opening.into_iter().chain(rows).chain(closing).chain(search_end)
         })
     }
 }
@@ -336,5 +363,30 @@ impl AccountStatement {
             Self { opening_balance: Some(_), .. } => "active subaccounts",
             Self { opening_balance: None, .. } => "unknown",
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::TracingTargets;
+    use septet_ledger::Recipients;
+
+    #[test]
+    fn reports_the_end_of_the_search_for_its_account_only() {
+        let accounts = [1, 2].map(|number: u64| AccountId(number.into()));
+        let recipients = Recipients { banks: Default::default(), court_key: None };
+        let scope = StatementScope { accounts: accounts.into(), start_ms: 0, end_ms: 1, recipients };
+        let targets = TracingTargets { group_index: 0, months: Vec::new(), openings: BTreeMap::new() };
+        let mut trace = Trace::new(targets, Vec::new());
+        let reference = "P7-0000000A".parse().unwrap();
+        trace.search_ends.insert(accounts[1], SearchEnd { reference, time_ms: 86_400_000 });
+        let statement = Statement::decrypt(&scope, &trace, &Secrets::new()).unwrap();
+
+        let [gap] = statement.list_gaps().try_into().unwrap();
+        assert!(gap.contains(&format!("account {} has ended before P7-0000000A of 1970-01-02", accounts[1])), "{gap}");
+        let rows = Vec::from_iter(statement.list_cells(&septet_fixtures::create_genesis(None).currency));
+        assert_eq!(rows.len(), 5);
+        assert_eq!([&rows[4][0], &rows[4][2]], [&Cell::from_text(accounts[1]), &Cell::from_text(reference)]);
     }
 }

@@ -14,6 +14,7 @@ use septet_escrow::{
 use septet_ledger::view::CertifiedMonthKeys;
 use septet_ledger::{PaymentReference, derive_month_id};
 use septet_messages::custodian::TraceChunkId;
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -100,6 +101,15 @@ pub(super) struct TracedSeizure {
     pub amount: Amount,
 }
 
+/// The first operation of an account that the search for late notes has not read, because it had reached its limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SearchEnd {
+    /// The operation.
+    pub reference: PaymentReference,
+    /// Its time, in Unix milliseconds.
+    pub time_ms: u64,
+}
+
 /// All ciphertexts that an order discloses of one group of accounts, each list in ledger order. It has no secret.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Trace {
@@ -110,6 +120,8 @@ pub struct Trace {
     /// The notes of the period that were absorbed after it, with their owners.
     pub(super) late_notes: Vec<(AccountId, TracedNote)>,
     pub(super) seizures: Vec<TracedSeizure>,
+    /// The accounts of which `late_notes` can lack some.
+    pub(super) search_ends: BTreeMap<AccountId, SearchEnd>,
 }
 
 /// Points that a custodian multiplies by its share of one key.
@@ -165,6 +177,17 @@ impl TracingTargets {
 }
 
 impl Trace {
+    /// Returns the trace of accounts that have no operation from the period's start on.
+    pub(super) fn new(targets: TracingTargets, initial_states: Vec<TracedState>) -> Self {
+        let (operations, late_notes, seizures, search_ends) = Default::default();
+        Self { targets, initial_states, operations, late_notes, seizures, search_ends }
+    }
+
+    /// Returns where the search for late notes has ended, for each account whose operations it has not all read.
+    pub fn get_search_ends(&self) -> &BTreeMap<AccountId, SearchEnd> {
+        &self.search_ends
+    }
+
     /// Returns the digest by which a custodian attests that its own ledger gives this trace for `order_id`.
     pub fn compute_attestation_digest(&self, order_id: OrderId) -> Digest {
         hash_value("septet/trace-attestation/v1", &(order_id, self))

@@ -5,7 +5,8 @@
 
 use super::tags::{Chain, ChainPrefix};
 use super::trace::{
-    Credit, Debit, MonthTracingKeys, Opening, Trace, TracedNote, TracedOperation, TracedState, TracingTargets,
+    Credit, Debit, MonthTracingKeys, Opening, SearchEnd, Trace, TracedNote, TracedOperation, TracedState,
+    TracingTargets,
 };
 use crate::collector::run_on_pool;
 use crate::order::verify_entries;
@@ -64,6 +65,9 @@ pub struct Tracer<'a, E, L> {
     pub ledger: &'a L,
     /// The order.
     pub order: &'a Arc<VerifiedOrder>,
+    /// Most operations after the period that are searched for its notes. Banks attest one trace only if they all use
+    /// [`MAX_TRACED_OPERATIONS`].
+    pub max_later_operations: u64,
 }
 
 /// An operation, with the positions of the notes that it absorbs.
@@ -120,12 +124,17 @@ impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
         }
         let initial_operations = self.read_entries(last_operations.into_values().collect(), read_operation).await?;
         let initial_states = initial_operations.into_iter().map(|(operation, _)| operation.state).collect();
-        let mut trace =
-            Trace { targets, initial_states, operations: Vec::new(), late_notes: Vec::new(), seizures: Vec::new() };
+        let mut trace = Trace::new(targets, initial_states);
         let Some(scope) = scope else { return Ok(trace) };
 
         let period_prefixes = self.find_prefixes(&chains, period.end).await?;
-        let indexes = select_indexes(&earlier_prefixes, &period_prefixes, &prefixes)?;
+        let indexes = select_indexes(&earlier_prefixes, &period_prefixes, &prefixes, self.max_later_operations)?;
+        let first_unread = indexes.iter().zip(&prefixes).map(|(read, all)| read.end..all.length.min(read.end + 1));
+        for (TracedOperation { reference, time_ms, state, .. }, _) in
+            self.read_chains(&chains, first_unread.collect()).await?
+        {
+            trace.search_ends.entry(state.account).or_insert(SearchEnd { reference, time_ms });
+        }
         let absorptions = self.read_chains(&chains, indexes).await?;
         let notes = self.read_notes(&absorptions, &period).await?;
         let times_ms = scope.start_ms..scope.end_ms;
@@ -258,11 +267,12 @@ fn check_count(count: u64) -> Result<(), TooManyOperations> {
 /// Returns the indexes to read in each chain, given its prefixes before the period's start, its end and the order.
 ///
 /// No choice of the period excludes the operations after it, so their number must not fail a statement. If they exceed
-/// [`MAX_TRACED_OPERATIONS`], the longest chains are truncated to equal shares of what the others leave.
+/// `max_later_operations`, the longest chains are truncated to equal shares of what the others leave.
 fn select_indexes(
     before_start: &[ChainPrefix],
     before_end: &[ChainPrefix],
     before_order: &[ChainPrefix],
+    max_later_operations: u64,
 ) -> Result<Vec<Range<u64>>, TooManyOperations> {
     let subtract_lengths =
         |(longer, shorter): (&ChainPrefix, &ChainPrefix)| longer.length.saturating_sub(shorter.length);
@@ -270,7 +280,7 @@ fn select_indexes(
     let mut later_counts = Vec::from_iter((0..).zip(before_order.iter().zip(before_end).map(subtract_lengths)));
     later_counts.sort_by_key(|&(_, count)| count);
     let mut indexes = Vec::from_iter(before_start.iter().zip(before_end).map(|(start, end)| start.length..end.length));
-    let mut remaining_count = MAX_TRACED_OPERATIONS;
+    let mut remaining_count = max_later_operations;
     for (&(chain_index, count), chain_count) in later_counts.iter().zip((1..=later_counts.len()).rev()) {
         let count = count.min(remaining_count / chain_count as u64);
         indexes[chain_index].end += count;
@@ -358,7 +368,7 @@ mod tests {
         let [start, end, order] = [0, 1, 2].map(|index| {
             Vec::from_iter(lengths.iter().map(|lengths| ChainPrefix { length: lengths[index], last_sequence: None }))
         });
-        select_indexes(&start, &end, &order).map_err(|TooManyOperations(count)| count)
+        select_indexes(&start, &end, &order, MAX_TRACED_OPERATIONS).map_err(|TooManyOperations(count)| count)
     }
 
     #[test]

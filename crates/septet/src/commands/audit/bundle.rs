@@ -176,6 +176,7 @@ impl VerifyOptions {
         }
         let (scope, row_count) = (order.get_statement_scope().expect("the bundle is verified"), statement.count_rows());
         let (details, mut value) = describe_order(genesis, &order, row_count, cheating_banks.into_iter().collect());
+        let gaps = statement.list_gaps();
         let text = format!(
             "The evidence is valid: it decrypts to {row_count} rows of {} accounts.{details}\n\
              Period:                from {} until {}\n\
@@ -185,10 +186,11 @@ impl VerifyOptions {
             format_time(scope.start_ms),
             format_time(scope.end_ms),
             format_banks(&attesting_banks),
-            Statement::LIMITS.join("\n- "),
+            gaps.iter().map(String::as_str).chain(Statement::LIMITS.iter().copied()).collect::<Vec<_>>().join("\n- "),
         );
         (value["start_ms"], value["end_ms"]) = (scope.start_ms.into(), scope.end_ms.into());
         value["attesting_banks"] = serde_json::json!(attesting_banks);
+        value["gaps"] = gaps.into();
         output.print(&value, text)
     }
 }

@@ -105,7 +105,8 @@ fn format_summaries(page: &StatementPage, currency: &Currency) -> String {
     });
     let table = format_table(["ACCOUNT", "OPENING", "RECEIVED", "PAID", "CLOSING", "BALANCES"], rows);
     let banks = Vec::from_iter(page.attesting_banks.iter().map(ToString::to_string)).join(", ");
-    format!("{}\n\nAttested as complete by banks {banks}.\n\n", table.trim_end())
+    let completeness = [vec![format!("Attested as complete by banks {banks}.")], page.gaps.clone()].concat();
+    format!("{}\n\n{}\n\n", table.trim_end(), completeness.join("\n"))
 }
 
 fn format_statement_rows(page: &StatementPage, currency: &Currency) -> String {

@@ -50,6 +50,7 @@ impl StatementResult {
         Ok(StatementPage {
             accounts: self.statement.accounts.iter().map(AccountSummary::new).collect(),
             attesting_banks: self.attesting_banks.clone(),
+            gaps: self.statement.list_gaps(),
             rows: pattern.check_page(Page { items: items.collect(), total_count: rows.len() })?,
         })
     }

@@ -97,6 +97,7 @@ fn render_completeness(session: &Session, order: &OrderRecord, page: &StatementP
             "Each of these banks has searched its own ledger, and attests with its signature that the accounts have "
             "exactly these operations in the period: " strong { (Vec::from_iter(names).join(", ")) } "."
         }
+        @for gap in &page.gaps { p { strong { (gap) } } }
         p { "The statement cannot contain the following." }
         ul { @for limit in Statement::LIMITS { li { (limit) } } }
     }
