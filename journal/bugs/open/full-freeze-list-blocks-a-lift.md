@@ -19,6 +19,7 @@ million invented ids of one shard, as the test below does.
 | Let the ledger queue the lift behind the freeze | It does so only for a queued freeze, which has reserved its capacity. This one is refused, and leaves no state |
 | Submit both in one block | Any bank can submit the signed lift alone |
 | Exempt accounts that a third freeze covers | It misses the plain renewal, and two simultaneous lifts could each rely on the other's freeze |
+| Let the consoles sign a temporary freeze of the common accounts, and lift it after the waiting freeze | It needs no capacity and no new rule. But no checker would have approved those two orders, and the temporary freeze outlives a waiting one that is withdrawn while three consoles are down |
 
 A fix needs a lift whose signed content names the freeze, or a ledger that holds refused freezes. Either is a new format, and was not built. The error now names the remedy that leaves no gap: the proposer splits the
 waiting freeze, and the part with only frozen accounts needs no capacity.
