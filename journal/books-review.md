@@ -15,9 +15,27 @@ A model that had not written this code read it for money that is paid or credite
 | A clock that was an hour fast put a payout into the file of an hour later. A clock a year fast would delay it by a year. | Such a payout has the newest block's time. | `fast_clock_delays_payout_file` |
 
 The console does not refuse a gap between periods. After a restore it would then demand a file that the payment system already has. A gap can be exported later, and an overlap cannot be undone.
-A restore loses the stored periods, so an overlap with a lost one is noticed only by the payment system, from `EndToEndId`.
 
-If a checker's settlement commits its note and that console then stops, neither database puts the payout into a file. It stays uncertain at that console, and the other logs `omit_payout`.
+## Periods that a restore has lost
+
+A restore lost the stored periods, so a file that overlapped a lost one had the same payouts under another `MsgId`. And if a checker's settlement committed its note and that database was then lost, the first database left the
+payout out of its file, still showed it as paid, and offered no way to settle it.
+
+| Option | Fault |
+|---|---|
+| A public note for each exported payout | It doubles the bank's notes, and a note has no room to say which file has the payout |
+| Two public notes for a period | A note has 60 free bits, which leaves 16 to pair a start with its end. A year of hourly files has a false pair with a probability of about 1% |
+| Anchor the period, and refuse an overlap with it | A standby can export a period in which the first database has payouts that the standby lacks. After a switch back, no file could have those |
+| **Anchor the period, and reopen the payouts in another database's period** | Chosen. An overlap is then harmless, so two consoles need no rule for which of them wins |
+
+A console releases a file after it has read its own anchor, and so every earlier one. Of two databases that export one payout, the one with the later anchor has therefore reopened it. A later settlement reopens a payout too.
+An anchor under a lost result key can have any earlier period, so it reopens every payout outside the database's own files. A restart of the ledger makes the console anchor its newest periods again. No test covers these two cases.
+The cost is one anchor for each file, and a checker's finding for the payouts between the backup's last file and the backup. `puts_no_payout_into_two_files` failed before the change, with a payout in a second file.
+
+## A rejected batch with credited rows
+
+A console accepted the rejection of a batch despite an approval's note if a row had become invalid, because the request could otherwise never be decided. The note is now final: a repeated approval credits the valid rows and
+names the others. `rejects_no_batch_whose_approval_has_begun` failed before the change.
 
 ## What reading did not break
 
@@ -25,7 +43,7 @@ No new test covers these.
 
 | Subject | Reason |
 |---|---|
-| A batch that one console approves and another rejects | The approval reads the bank's actions after its note, and the rejection looks for the note after its anchor. At most one reports success, unless a row has become invalid at the rejecting console. It then accepts the rejection, although other rows may be credited. None is credited twice. |
+| A batch that one console approves and another rejects | The approval reads the bank's actions after its note, and the rejection looks for the note after its anchor. At most one reports success. |
 | Repeated, overlapping and interrupted batches | The ledger accepts each row's deposit id once. Only new rows count against the daily limit, and recovered rows count against every maker's. |
 | A revoked service token after a restore | Disabling fires the trigger that anchors the username, and the console reads its anchors before it serves. An anchor under a lost result key disables every account. |
 | Scopes | No scope gives the permission to approve, to reject, to request a return or to view results. |

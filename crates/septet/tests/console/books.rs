@@ -1,10 +1,14 @@
 //! A day of deposits, payments, withdrawals and a seizure through faults and restores, after which all books agree.
 
-use std::{collections::BTreeSet, process::Command, time::Instant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    process::Command,
+    time::Instant,
+};
 
 use septet_bench::simulator::TEST_PARAMETERS;
 use septet_config::BankDirectory;
-use septet_console::{ConsoleClient, ErrorCode, model::*, time::get_time_ms};
+use septet_console::{ConsoleClient, ErrorCode, model::*, open_records, time::get_time_ms};
 use septet_crypto::{AccountId, Amount, BankId, OrderId};
 use septet_devnet::ProcessId;
 use septet_fixtures::{create_hold_row, create_order, create_seizure_row};
@@ -17,7 +21,7 @@ use serde_json::Value;
 use crate::{
     common::{create_identity, retry_until_ok, wait_until},
     consoles::*,
-    payouts::{run_named_wallet, run_wallet_command},
+    payouts::{run_named_wallet, run_wallet_command, settle_unsent_payout},
     restore::{create_backup, restore_backup},
 };
 
@@ -309,6 +313,13 @@ async fn read_payout_file(
     Ok((list_texts("<MsgId>").collect(), references))
 }
 
+/// Returns a time that is after all earlier payouts of bank 1, and not after any later one.
+async fn wait_for_period_end(consoles: &Consoles) -> u64 {
+    let end_ms = get_report(consoles, 1, None).await.time_ms.max(get_time_ms()) + 1;
+    wait_until("the period has ended", async || get_report(consoles, 1, None).await.time_ms >= end_ms).await;
+    end_ms
+}
+
 async fn request_unpaid_return(consoles: &Consoles, reference: PaymentReference) -> u64 {
     let claim = run_wallet_command(consoles, &["return-claim", &reference.to_string()]);
     let request =
@@ -325,7 +336,7 @@ async fn puts_no_payout_into_two_files() {
     })
     .await;
     let account_id = register_wallet(&consoles, "wallet", 1).await;
-    consoles.get_maker(1).make_deposit_batch(&create_batch("Cash", account_id, [400])).await.unwrap();
+    consoles.get_maker(1).make_deposit_batch(&create_batch("Cash", account_id, [500])).await.unwrap();
     run_wallet_command(&consoles, &["sync"]);
     let by_hand = withdraw_amount(&consoles, "wallet", "1", "2");
     let claim = consoles.get_maker(2).get_withdrawal(by_hand).await.unwrap().claim.unwrap();
@@ -334,16 +345,18 @@ async fn puts_no_payout_into_two_files() {
     wait_until("the period has ended", async || get_report(&consoles, 2, None).await.time_ms >= end_ms).await;
     assert_eq!(get_error_code(download_payouts(consoles.get_maker(2), 1, end_ms).await), Some(ErrorCode::NotFound));
 
-    let [returned, settled, paid] = ["1"; 3].map(|amount| withdraw_amount(&consoles, "wallet", amount, "1"));
+    let [returned, settled, paid, unexported] =
+        ["1"; 4].map(|amount| withdraw_amount(&consoles, "wallet", amount, "1"));
     let withdrawals = consoles.get_maker(1).list_unpaid_withdrawals(&PageQuery::default()).await.unwrap().items;
     let claims = Vec::from_iter(withdrawals.into_iter().map(|withdrawal| withdrawal.claim.unwrap()));
     create_backup(&consoles, "before-payouts");
-    for claim in &claims {
+    for claim in &claims[..3] {
         assert!(consoles.get_maker(1).pay_out_withdrawal(claim).await.unwrap().is_paid_by_file);
     }
     let error = consoles.get_maker(1).pay_out_withdrawal(&claims[0]).await.unwrap_err();
     assert!(error.message.ends_with("the payout file of that time pays it"), "{error}");
-    let end_ms = get_report(&consoles, 1, None).await.time_ms.max(get_time_ms()) + 1;
+    let end_ms = wait_for_period_end(&consoles).await;
+    consoles.get_maker(1).pay_out_withdrawal(&claims[3]).await.unwrap();
     create_backup(&consoles, "after-payouts");
 
     // The maker has confirmed that the money is unpaid, and a file would make that false before the approval.
@@ -356,25 +369,75 @@ async fn puts_no_payout_into_two_files() {
     consoles.get_checker(1).approve_transfer(request_unpaid_return(&consoles, returned).await).await.unwrap();
     let file_after_return = read_payout_file(&consoles, 1, end_ms).await;
 
-    // Another database pays one of the payouts in a later file. The first database then returns.
-    restore_backup(&mut consoles, "before-payouts").await;
-    let result = consoles.get_maker(1).pay_out_withdrawal(&claims[1]).await;
-    assert_eq!(get_error_code(result), Some(ErrorCode::AlreadyPaidOut));
-    consoles.get_checker(1).complete_payout(settled, Some(PayoutFinding::NotSent)).await.unwrap();
-    let later_ms = get_report(&consoles, 1, None).await.time_ms.max(get_time_ms()) + 1;
-    assert_eq!(read_payout_file(&consoles, end_ms, later_ms).await.unwrap().1, [settled]);
-    restore_backup(&mut consoles, "after-payouts").await;
-    let file_after_settlement = read_payout_file(&consoles, 1, end_ms).await;
-
     assert_eq!(
-        [file_during_return, overlapping_file, file_after_return, file_after_settlement],
-        [
-            Err(ErrorCode::Conflict),
-            Err(ErrorCode::Conflict),
-            Ok((message_id.clone(), vec![settled, paid])),
-            Ok((message_id, vec![paid]))
-        ]
+        [file_during_return, overlapping_file, file_after_return],
+        [Err(ErrorCode::Conflict), Err(ErrorCode::Conflict), Ok((message_id, vec![settled, paid]))]
     );
+
+    // A second database pays one payout in a later file, and stops after it has settled another.
+    restore_backup(&mut consoles, "before-payouts").await;
+    let settle_payout = async |consoles: &Consoles, claim, earlier_count| {
+        let result = consoles.get_maker(1).pay_out_withdrawal(claim).await;
+        assert_eq!(get_error_code(result), Some(ErrorCode::AlreadyPaidOut));
+        settle_unsent_payout(consoles.get_checker(1), claim, earlier_count).await.map_err(|error| error.code).map(drop)
+    };
+    let second_start_ms = wait_for_period_end(&consoles).await;
+    settle_payout(&consoles, &claims[1], None).await.unwrap();
+    let second_end_ms = wait_for_period_end(&consoles).await;
+    assert_eq!(read_payout_file(&consoles, second_start_ms, second_end_ms).await.unwrap().1, [settled]);
+    settle_payout(&consoles, &claims[3], None).await.unwrap();
+
+    // The first database returns without the period of its file. It exports nothing twice, and loses no payout.
+    restore_backup(&mut consoles, "after-payouts").await;
+    let overlapping_file = read_payout_file(&consoles, 1, second_start_ms).await;
+    let open_payouts = consoles.get_maker(1).list_open_payouts(&PageQuery::default()).await.unwrap().items;
+    let states = BTreeMap::from_iter(open_payouts.iter().map(|payout| (payout.reference, payout.state)));
+    let expected = BTreeMap::from([settled, paid, unexported].map(|reference| (reference, PayoutState::Uncertain)));
+    assert_eq!((overlapping_file, states), (Err(ErrorCode::NotFound), expected));
+    consoles.get_checker(1).complete_payout(paid, Some(PayoutFinding::Sent)).await.unwrap();
+    assert_eq!(settle_payout(&consoles, &claims[3], None).await, Err(ErrorCode::AlreadyPaidOut));
+    settle_payout(&consoles, &claims[3], Some(1)).await.unwrap();
+    let last_end_ms = wait_for_period_end(&consoles).await;
+    assert_eq!(read_payout_file(&consoles, 1, last_end_ms).await.unwrap().1, [unexported]);
+    assert_eq!(consoles.get_maker(1).list_payouts(&PageQuery::default()).await.unwrap().total_count, 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rejects_no_batch_whose_approval_has_begun() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let batch = create_batch("Batch", account_id, [1, 2, MAKER_DAILY_LIMIT + 1]);
+    let number = request_batch(&consoles, consoles.get_maker(1), &batch).await;
+    create_backup(&consoles, "standby");
+
+    // The console commits the approval's note, and stores no deposit.
+    let has_pending_operation = |consoles: &Consoles| {
+        let records = open_records(consoles.devnet.get_bank(to_bank(1))).unwrap();
+        records.prepare("SELECT 1 FROM operations WHERE pending_action NOTNULL").unwrap().exists(()).unwrap()
+    };
+    let worker = ProcessId::new(to_bank(1), Role::Worker);
+    consoles.cluster.kill_processes(|process| process == worker);
+    tokio::select! {
+        result = consoles.get_checker(1).approve_transfer(number) => assert!(result.is_err()),
+        () = wait_until("the note is stored", async || has_pending_operation(&consoles)) => {}
+    }
+    consoles.kill_console(1);
+    consoles.cluster.start_process(worker).unwrap();
+    consoles.restart_console(1).await;
+    wait_until("the note is committed", async || !has_pending_operation(&consoles)).await;
+
+    // The first row is credited, and another deposit takes the reference of the second.
+    restore_backup(&mut consoles, "standby").await;
+    consoles.get_maker(1).make_deposit_batch(&create_batch("Batch", account_id, [1, 20])).await.unwrap();
+    let checker = consoles.get_checker(1);
+    assert_eq!(get_error_code(checker.reject_transfer(number).await), Some(ErrorCode::Conflict));
+    for _ in 0..2 {
+        let error = checker.approve_transfer(number).await.unwrap_err();
+        let expected = "its other deposits are credited, but 1 of 3 cannot be made: deposit 2: the reference";
+        assert!(error.message.contains(expected), "{error}");
+    }
+    assert_eq!(checker.list_transfer_requests(&PageQuery::default()).await.unwrap().total_count, 0);
+    assert_eq!(get_report(&consoles, 1, None).await.positions.supply, i128::from(22 + MAKER_DAILY_LIMIT));
 }
 
 #[tokio::test(flavor = "multi_thread")]

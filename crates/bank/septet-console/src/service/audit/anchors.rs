@@ -1,7 +1,8 @@
 //! Fixes the end of the audit log on the ledger, so that a truncated or restored log is detected.
 //!
 //! Anchors are encrypted, have one size, and are submitted at a fixed interval whether or not the log has grown. Only
-//! a revocation, a sign-out, a request for a checker and its rejection add one, and other banks cannot tell which.
+//! a revocation, a sign-out, a request for a checker, its rejection and a payout file add one, and other banks cannot
+//! tell which.
 
 use std::{
     sync::{Arc, atomic::Ordering},

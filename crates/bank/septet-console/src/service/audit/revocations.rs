@@ -2,7 +2,8 @@
 //!
 //! The first half is a random id, and the second a keyed hash of the username. Release 0.2.0 put a keyed hash of the
 //! password hash there, which names nobody in a backup that has another password. Release 0.3.0 also named a discarded
-//! draft, with a keyed hash of its id in all 32 bytes. [`super::rejections`] has the form of a rejected transfer request.
+//! draft, with a keyed hash of its id in all 32 bytes. The same bytes can have a rejected transfer request, or a
+//! payout file's [`AnchoredPeriod`].
 
 use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::Digest;
@@ -11,7 +12,7 @@ use super::AuditLog;
 use crate::{
     Result,
     model::{RequestDecision, Transfer},
-    service::transfers::{encode_rejection, read_state},
+    service::transfers::{AnchoredPeriod, encode_rejection, read_state},
 };
 
 pub(crate) const ID_BYTES: usize = 16;
@@ -23,6 +24,7 @@ pub(super) enum PendingRevocation {
     Officer([u8; ID_BYTES], String),
     PasswordHash(String),
     Rejection(Transfer, RequestDecision),
+    FilePeriod(AnchoredPeriod),
 }
 
 impl PendingRevocation {
@@ -39,6 +41,9 @@ impl PendingRevocation {
         });
         if let Some(revocation) = revocation.optional()? {
             return Ok(Some(revocation));
+        }
+        if let Some(period) = AnchoredPeriod::find_pending(connection)? {
+            return Ok(Some(Self::FilePeriod(period)));
         }
         let sql = "SELECT decided_requests.* FROM decided_requests, console_state WHERE needs_anchor AND is_anchored
                    LIMIT 1";
@@ -58,6 +63,7 @@ impl PendingRevocation {
                 let sql = "UPDATE decided_requests SET needs_anchor = FALSE WHERE request_number = ?";
                 connection.execute(sql, [decision.request_number])
             }
+            Self::FilePeriod(period) => period.mark_anchored(connection),
         }?;
         Ok(())
     }
@@ -73,6 +79,7 @@ impl AuditLog {
             }
             PendingRevocation::PasswordHash(hash) => self.storage.key.hash_value(CREDENTIALS_DOMAIN, hash),
             PendingRevocation::Rejection(transfer, decision) => encode_rejection(&self.storage.key, transfer, decision),
+            PendingRevocation::FilePeriod(period) => period.to_digest(),
         }
     }
 

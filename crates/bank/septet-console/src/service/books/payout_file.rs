@@ -1,11 +1,11 @@
 //! The payouts of a past period as a pain.001 file.
 //!
 //! A payout is recorded once, at the time of the newest block that the console has seen. The periods of consecutive
-//! files thus have each payout once. After a restore, a lost payout is uncertain, and is recorded again only if a checker
-//! finds that it was not sent. The note of that finding keeps the first record out of any later export.
+//! files thus have each payout once. A payout is uncertain if a restore has lost it, or if another database has exported
+//! its period or settled it. It is recorded again only if a checker finds that it was not sent.
 
 use rusqlite::{Connection, Row};
-use septet_books::{PayoutFile, PayoutInstruction};
+use septet_books::{DebtorAccount, PayoutFile, PayoutInstruction};
 use septet_ledger::PaymentReference;
 
 use super::Books;
@@ -13,7 +13,7 @@ use crate::{
     ErrorCode, Result,
     error::require,
     model::PayoutFileQuery,
-    service::{ExportedFile, Officer, Permission},
+    service::{ExportedFile, Officer, Permission, transfers::FILE_PAYOUT_CONDITION},
     storage::{RowExt as _, query_rows},
     time::{MAX_TIME_MS, format_time_with_seconds, get_block_time_ms},
 };
@@ -33,8 +33,8 @@ fn format_period(start_ms: u64, end_ms: u64) -> String {
     [start_ms, end_ms].map(format_time_with_seconds).join(" to ")
 }
 
-/// Stores the period of a file. Fails if it overlaps that of another file, whose payouts would be paid twice.
-fn insert_period(connection: &Connection, start_ms: u64, end_ms: u64) -> Result<()> {
+/// Fails if the period overlaps that of another file, whose payouts would be paid twice.
+fn check_no_overlap(connection: &Connection, start_ms: u64, end_ms: u64) -> Result<()> {
     let sql = "SELECT start_ms, end_ms FROM payout_files
                WHERE end_ms > ?1 AND start_ms < ?2 AND (start_ms, end_ms) != (?1, ?2) ORDER BY end_ms DESC LIMIT 1";
     if let Some((other_start_ms, other_end_ms)) =
@@ -46,7 +46,14 @@ fn insert_period(connection: &Connection, start_ms: u64, end_ms: u64) -> Result<
             format_period(other_start_ms, other_end_ms)
         )));
     }
-    Ok(connection.execute("INSERT OR IGNORE INTO payout_files VALUES (?, ?)", [end_ms, start_ms]).map(drop)?)
+    Ok(())
+}
+
+/// Stores the period of a file, and returns whether the console has read its anchor. Otherwise it requests one.
+fn store_period(connection: &Connection, start_ms: u64, end_ms: u64) -> Result<bool> {
+    let sql = "INSERT INTO payout_files (start_ms, end_ms) VALUES (?, ?)
+               ON CONFLICT DO UPDATE SET needs_anchor = needs_anchor OR sequence ISNULL RETURNING NOT needs_anchor";
+    Ok(connection.query_one(sql, [start_ms, end_ms], |row| row.get(0))?)
 }
 
 /// Fails while a payout of the period may still be returned. With the payout, the file could pay what the customer
@@ -66,19 +73,13 @@ fn check_no_open_return(connection: &Connection, start_ms: u64, end_ms: u64) -> 
 }
 
 impl Books {
-    /// Lists the period's payouts, and logs each that it leaves out because of another database's settlement or return.
-    fn list_instructions(
-        &self,
-        connection: &Connection,
-        officer: &Officer,
-        start_ms: u64,
-        end_ms: u64,
-    ) -> Result<Vec<PayoutInstruction>> {
+    /// Lists the period's payouts, and reopens each that another database has settled or returned.
+    fn list_instructions(&self, connection: &Connection, start_ms: u64, end_ms: u64) -> Result<Vec<PayoutInstruction>> {
         check_no_open_return(connection, start_ms, end_ms)?;
-        let sql = "SELECT reference, amount, beneficiary, file_note_count FROM payouts
-                   WHERE created_ms >= ? AND created_ms < ? AND file_note_count NOTNULL AND NOT is_returned
-                       AND +sequence >= 0
-                   ORDER BY created_ms, payout_number LIMIT ?";
+        let sql = &format!(
+            "SELECT reference, amount, beneficiary, file_note_count FROM payouts WHERE {FILE_PAYOUT_CONDITION}
+             ORDER BY created_ms, payout_number LIMIT ?3"
+        );
         let read_row =
             |row: &Row<'_>| Ok((row.parse_column("reference")?, row.get("file_note_count")?, read_instruction(row)?));
         let rows = query_rows(connection, sql, (start_ms, end_ms, MAX_PAYOUT_COUNT + 1), read_row)?;
@@ -86,8 +87,8 @@ impl Books {
         let mut instructions = Vec::new();
         for (reference, note_count, instruction) in rows {
             if self.transfers.has_later_note(connection, reference, note_count)? {
-                let detail = "another console or a lost database has settled or returned the withdrawal";
-                self.audit_log.log_officer_action(connection, officer, "omit_payout", reference, detail)?;
+                let cause = "another console or a lost database has settled or returned the withdrawal";
+                self.transfers.reopen_payout(connection, reference, cause)?;
             } else {
                 instructions.push(instruction?);
             }
@@ -97,7 +98,7 @@ impl Books {
 
     pub async fn export_payouts(&self, officer: &Officer, query: &PayoutFileQuery) -> Result<ExportedFile> {
         officer.check_permission(Permission::ExportPayouts)?;
-        let debtor_account =
+        let debtor_account: DebtorAccount =
             query.debtor_account.parse().map_err(|error| ErrorCode::InvalidInput.with_message(error))?;
         let [start_ms, end_ms] = [query.start_ms, query.end_ms].map(|time_ms| time_ms.min(MAX_TIME_MS));
         let period = format_period(start_ms, end_ms);
@@ -109,22 +110,28 @@ impl Books {
             "the period from {period} can still get payouts, because the ledger has only reached {}",
             format_time_with_seconds(get_block_time_ms())
         );
-        // The write lock waits for a payout that has taken its time, and is not stored yet.
-        let file = self.storage.records.write(|connection| {
-            insert_period(connection, start_ms, end_ms)?;
-            let instructions = self.list_instructions(connection, officer, start_ms, end_ms)?;
-            require!(
-                !instructions.is_empty(),
-                NotFound,
-                "no payout from {period} is to be paid by file{}",
-                if self.directory.config.console.pays_by_file { "" } else { "; the console's pays_by_file is not set" }
-            );
+        // The write lock waits for a payout that has taken its time, and is not stored yet. The inner error commits the
+        // reopened payouts.
+        let create_file = |connection: &Connection| {
+            check_no_overlap(connection, start_ms, end_ms)?;
+            let instructions = self.list_instructions(connection, start_ms, end_ms)?;
+            if instructions.is_empty() {
+                let advice = match self.directory.config.console.pays_by_file {
+                    true => "a checker must first settle any uncertain payouts, which are listed under Withdrawals",
+                    false => "the console's pays_by_file is not set",
+                };
+                let message = format!("no payout from {period} is to be paid by file; {advice}");
+                return Ok(Err(ErrorCode::NotFound.with_message(message)));
+            }
+            if !store_period(connection, start_ms, end_ms)? {
+                return Ok(Ok(None));
+            }
             let file = PayoutFile {
                 ledger_id: self.genesis.get_ledger_id(),
                 currency: self.genesis.currency.clone(),
                 bank: self.bank,
                 bank_name: self.banks.get_bank_name(self.bank).into(),
-                debtor_account,
+                debtor_account: debtor_account.clone(),
                 start_ms,
                 end_ms,
                 instructions,
@@ -132,7 +139,17 @@ impl Books {
             let total = self.genesis.currency.format_amount(file.compute_total());
             let detail = format!("{} payouts of {total}, from {period}", file.instructions.len());
             self.audit_log.log_officer_action(connection, officer, "export_payouts", file.compute_id(), detail)?;
-            Ok(file)
+            Ok(Ok(Some(file)))
+        };
+        let mut file = self.storage.records.write(create_file)??;
+        if file.is_none() && self.audit_log.anchor_revocations().await {
+            self.operations.read_current_actions().await?;
+            file = self.storage.records.write(create_file)??;
+        }
+        let file = file.ok_or_else(|| {
+            ErrorCode::Unavailable.with_message(format_args!(
+                "the ledger has not noted the period from {period} yet; repeat the request with the same period"
+            ))
         })?;
         Ok(ExportedFile {
             name: format!("{}.xml", file.compute_id()),

@@ -135,7 +135,8 @@ impl Reconciler {
                         && (self.banks.get_takeover_sequence()..self.banks.get_hashing_key_sequence())
                             .contains(&sequence)
                 };
-                if committed_actions.iter().any(is_under_lost_key) {
+                if let Some(anchor) = committed_actions.iter().rfind(|action| is_under_lost_key(action)) {
+                    self.transfers.reopen_unexported_payouts(connection, 0, anchor.entry.time_ms)?;
                     self.revoke_all_credentials(connection)?;
                     self.transfers.reject_waiting_requests(connection)?;
                 }
@@ -192,6 +193,7 @@ impl Reconciler {
         if let Finding::Anchor(content) = &action.finding {
             let Some(revocation) = content.as_ref().and_then(AnchorContent::get_revocation) else { return Ok(()) };
             self.transfers.apply_rejection(connection, revocation, entry.time_ms)?;
+            self.transfers.apply_file_period(connection, revocation, entry)?;
             return self.apply_revocation(connection, revocation);
         }
         if let Finding::Payout(withdrawal) = &action.finding {

@@ -72,6 +72,10 @@ fn load_batch(connection: &Connection, request: &TransferRequest) -> Result<Vec<
         .collect())
 }
 
+fn format_causes(causes: &[String]) -> String {
+    causes[..causes.len().min(MAX_REPORTED_ROWS)].join("; ")
+}
+
 impl Transfers {
     fn check_row(&self, connection: &Connection, request: &DepositRequest) -> Result<CheckedRow> {
         let (transfer, account_id) = (create_deposit_transfer(request)?, request.account_id);
@@ -96,8 +100,12 @@ impl Transfers {
         Ok(CheckedRow { transfer, account_id, earlier_id: None })
     }
 
-    /// Fails with the causes of the first invalid rows, which it numbers from 1.
-    fn check_rows(&self, connection: &Connection, requests: &[DepositRequest]) -> Result<Vec<CheckedRow>> {
+    /// Returns the valid rows, and the cause for each other one, which it numbers from 1.
+    fn check_rows(
+        &self,
+        connection: &Connection,
+        requests: &[DepositRequest],
+    ) -> Result<(Vec<CheckedRow>, Vec<String>)> {
         let (mut rows, mut causes, mut row_numbers) = (Vec::new(), Vec::new(), HashMap::new());
         for (number, request) in (1..).zip(requests) {
             match self.check_row(connection, request) {
@@ -112,28 +120,31 @@ impl Transfers {
                 },
             }
         }
-        require!(
-            causes.is_empty(),
-            InvalidInput,
-            "nothing was credited, because {} of {} deposits cannot be made: {}",
-            causes.len(),
-            requests.len(),
-            causes[..causes.len().min(MAX_REPORTED_ROWS)].join("; ")
-        );
-        Ok(rows)
+        Ok((rows, causes))
     }
 
     /// Checks `requests`, and that the new ones fit into the `available_amount` of the issuance limit.
+    ///
+    /// An invalid row fails the check unless the batch `is_approved`, because its other rows may then be credited.
     fn check_batch(
         &self,
         connection: &Connection,
         requests: &[DepositRequest],
         available_amount: u128,
-    ) -> Result<Vec<CheckedRow>> {
-        let rows = keep_query_plans(connection, || self.check_rows(connection, requests))?;
+        is_approved: bool,
+    ) -> Result<(Vec<CheckedRow>, Vec<String>)> {
+        let (rows, causes) = keep_query_plans(connection, || self.check_rows(connection, requests))?;
+        require!(
+            is_approved || causes.is_empty(),
+            InvalidInput,
+            "nothing was credited, because {} of {} deposits cannot be made: {}",
+            causes.len(),
+            requests.len(),
+            format_causes(&causes)
+        );
         let new_rows = rows.iter().filter(|row| row.earlier_id.is_none());
         self.check_available_issuance(new_rows.map(|row| u128::from(row.transfer.amount)).sum(), available_amount)?;
-        Ok(rows)
+        Ok((rows, causes))
     }
 
     pub async fn make_deposit_batch(
@@ -157,30 +168,27 @@ impl Transfers {
     /// Commits the approval's note before it stores a deposit, so that [`Self::check_batch_absent`] sees any approval.
     pub(super) async fn approve_batch(self: &Arc<Self>, checker: &Officer, request: &TransferRequest) -> Result<()> {
         let records = &self.storage.records;
-        let available_amount = self.query_available_issuance().await?;
         let requests = records.read(|connection| load_batch(connection, request))?;
-        records.read(|connection| self.check_batch(connection, &requests, available_amount))?;
-        let note = self.list_approval_notes(request.request_number, &request.transfer.reference).swap_remove(0);
-        let operation_id = records.write(|connection| self.operations.insert_operation(connection, note))?;
-        self.operations.commit_operation(operation_id).await?;
+        if self.find_approval_note(request.request_number, &request.transfer.reference).await?.is_none() {
+            let available_amount = self.query_available_issuance().await?;
+            records.read(|connection| self.check_batch(connection, &requests, available_amount, false))?;
+            let note = self.list_approval_notes(request.request_number, &request.transfer.reference).swap_remove(0);
+            let operation_id = records.write(|connection| self.operations.insert_operation(connection, note))?;
+            self.operations.commit_operation(operation_id).await?;
+        }
         self.execute_batch(Authorization::Checker(checker, request), &requests).await.map(drop)
     }
 
-    /// Fails if a console has begun to approve `request`, unless another deposit has since made it invalid.
+    /// Fails if a console has begun to approve `request`.
     pub(super) async fn check_batch_absent(&self, request: &TransferRequest) -> Result<()> {
         self.operations.read_current_actions().await?;
         let TransferRequest { request_number, transfer, .. } = request;
         let Some(note) = self.find_approval_note(*request_number, &transfer.reference).await? else { return Ok(()) };
-        let result =
-            self.storage.records.read(|connection| self.check_rows(connection, &load_batch(connection, request)?));
-        require!(
-            result.is_err_and(|error| error.code == ErrorCode::InvalidInput),
-            Conflict,
+        Err(ErrorCode::Conflict.with_message(format_args!(
             "request {request_number} was approved at {}, and its deposits may be credited, so it cannot be rejected; \
              approving it again credits only the missing ones",
             format_time(note.time_ms)
-        );
-        Ok(())
+        )))
     }
 
     /// Stores the new `rows` if they are authorized. The inner error reports a stored request, so the caller must commit.
@@ -220,9 +228,10 @@ impl Transfers {
         // This finds the deposits of a lost or a second database, and a rejection that precedes the approval's note.
         self.operations.read_current_actions().await?;
         let available_amount = self.query_available_issuance().await?;
-        let (rows, new_deposits) = self.storage.records.write(|connection| {
-            let rows = self.check_batch(connection, requests, available_amount)?;
-            Ok(self.store_batch(connection, authorization, &rows)?.map(|deposits| (rows, deposits)))
+        let is_approved = authorization.get_request_number().is_some();
+        let (rows, causes, new_deposits) = self.storage.records.write(|connection| {
+            let (rows, causes) = self.check_batch(connection, requests, available_amount, is_approved)?;
+            Ok(self.store_batch(connection, authorization, &rows)?.map(|deposits| (rows, causes, deposits)))
         })??;
         let mut new_ids = Vec::from_iter(new_deposits.iter().map(|&(operation_id, _)| operation_id)).into_iter();
         self.operations.submit_new_deposits(new_deposits).await?;
@@ -246,7 +255,16 @@ impl Transfers {
                 }),
             }
         };
-        stream::iter(states).map(complete_row).buffered(MAX_CONCURRENT_RETRIES).try_collect().await
+        let records = stream::iter(states).map(complete_row).buffered(MAX_CONCURRENT_RETRIES).try_collect().await?;
+        require!(
+            causes.is_empty(),
+            Conflict,
+            "the batch is approved, and its other deposits are credited, but {} of {} cannot be made: {}",
+            causes.len(),
+            requests.len(),
+            format_causes(&causes)
+        );
+        Ok(records)
     }
 
     /// Returns the deposits that the request for a batch credits.

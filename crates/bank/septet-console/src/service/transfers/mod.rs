@@ -4,6 +4,7 @@ mod approval_notes;
 mod deposit_batches;
 mod deposit_references;
 mod deposits;
+mod file_periods;
 mod open_payouts;
 mod payout_notes;
 mod payouts;
@@ -20,6 +21,7 @@ use septet_ledger::Genesis;
 
 pub(crate) use self::{
     deposit_references::CONFIRMATION_ADVICE,
+    file_periods::{AnchoredPeriod, FILE_PAYOUT_CONDITION},
     open_payouts::{Withdrawal, has_payout_record},
     payout_notes::{get_noted_withdrawal, is_return_note},
     rejections::encode_rejection,

@@ -395,7 +395,11 @@ impl Transfers {
             let sql = "INSERT INTO payouts
                            (sequence, reference, amount, beneficiary, maker, checker, created_ms, payer, request_number,
                             gap_count, settler, file_note_count)
-                       VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?) RETURNING *";
+                       VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?, ?)
+                       ON CONFLICT (sequence) DO UPDATE SET created_ms = excluded.created_ms, payer = excluded.payer,
+                           gap_count = excluded.gap_count, settler = excluded.settler,
+                           file_note_count = excluded.file_note_count
+                       RETURNING *";
             let values = (
                 reference.sequence.0,
                 reference.to_string(),

@@ -66,8 +66,10 @@ struct CompletedPayout {
     gap_count: Option<u64>,
 }
 
+/// Returns the payout of `reference`, unless it is open or reopened.
 fn find_payout(connection: &Connection, reference: PaymentReference) -> Result<Option<CompletedPayout>> {
-    let sql = "SELECT * FROM payouts WHERE sequence = ?";
+    let sql =
+        "SELECT * FROM payouts WHERE sequence = ?1 AND NOT EXISTS (SELECT 1 FROM open_payouts WHERE sequence = ?1)";
     let read_row = |row: &Row<'_>| {
         Ok(CompletedPayout { payout: read_payout(row)?, payer: row.get("payer")?, gap_count: row.get("gap_count")? })
     };

@@ -29,8 +29,15 @@ CREATE INDEX unpaid_withdrawals ON withdrawals (bank) WHERE closing_sequence IS 
 -- For a payout that a pain.001 file pays: how many payout notes its withdrawal had when the payout was recorded.
 ALTER TABLE payouts ADD COLUMN file_note_count INTEGER;
 CREATE INDEX payouts_by_time ON payouts (created_ms);
--- The periods of the exported files, none of which overlap.
-CREATE TABLE payout_files (end_ms INTEGER PRIMARY KEY, start_ms INTEGER NOT NULL) STRICT;
+-- The periods of this database's files, none of which overlap. sequence is the anchor that has the period and file_id.
+CREATE TABLE payout_files (
+    end_ms INTEGER PRIMARY KEY,
+    start_ms INTEGER NOT NULL,
+    file_id BLOB NOT NULL DEFAULT (randomblob(12)),
+    needs_anchor INTEGER NOT NULL DEFAULT TRUE,
+    sequence INTEGER
+) STRICT;
+CREATE INDEX unanchored_payout_files ON payout_files (end_ms) WHERE needs_anchor;
 
 -- For the role 'service': its scopes, between spaces. Its password_hash is the hash of its token.
 ALTER TABLE officers ADD COLUMN scopes TEXT NOT NULL DEFAULT '';
