@@ -34,7 +34,9 @@ Below 256 operations/s there is no wait, and the banks have time for the read.
 
 That read first used the table `Notes`, whose rows come from entries. A window with one archived entry then stopped a payment during an outage of the archives, which `tag_wait_misses_payment_in_archive_outage` showed.
 A witness now reads `Paths`, which has the same windows and shares but empty rows, so banks need only tiles. They learn that the read is for a path, but not which.
-One dependency remains: a group of several windows is divided into covers by the times of its boundary entries, which `Outputs` takes from the archive if they are old enough.
+One dependency remained: a group of several windows is divided into covers by the times of its boundary entries, which `Outputs` takes from the archive if they are old enough. With that table unanswered, a withdrawal on a
+ledger of three windows was still pending after 300 s. A witness now waits 2.5 s for the times, and then reads the whole group, which banks see anyway. Always doing so would save a round trip, but would make three banks scan up to 31 windows
+instead of one for most payments of a quiet ledger. `pays_with_the_paths_of_a_whole_group_if_no_archive_answers` is the test. It drops the requests for `Outputs`, and stops no real archive.
 
 The position of a killed payment now comes from the banks that have just been asked for its nullifier. Its tile would have shown a host the owner of that payment, in a sync.
 

@@ -1,6 +1,6 @@
 //! What a wallet reads at the banks, and when its connections to them close.
 
-use crate::common::{TIMEOUT, wait_until};
+use crate::common::{TIMEOUT, retry_until_ok, wait_until};
 use crate::gateway::{Behavior, Exchange};
 use crate::network::{HOME_BANK, Network};
 use crate::proxy::{Usernames, relay_connection};
@@ -163,4 +163,28 @@ async fn reads_only_covers_in_the_restore_of_a_large_ledger() {
     assert_eq!(user.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "1.00");
     let indexes = BTreeSet::from_iter(user.take_window_indexes().into_iter().flatten());
     assert_eq!(indexes, [32].into(), "the restore must read the whole last window, which has its payment");
+}
+
+/// Banks read the table `Outputs` from their archives once its entries are old, and these never answer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pays_with_the_paths_of_a_whole_group_if_no_archive_answers() {
+    let network = Network::start_with_notes(3 * WINDOW_SIZE).await;
+    let user = User::create(&network, 1_000).await;
+    // These complete the lowest nodes of the wallet's leaves, which the frontier then lacks.
+    network.commit_outputs(&[None; 64]).await;
+    network.wait_for_anchor().await;
+    user.set_connection(None, ConnectionSettings::default().timeout_seconds);
+    user.gateways.set_policy(|exchange| {
+        let needs_archive = exchange.list_tables().iter().any(|table| matches!(table, Table::Outputs { .. }));
+        if needs_archive { Behavior::DropRequest } else { Behavior::Forward }
+    });
+    user.gateways.take_exchanges();
+    let arguments = [&WITHDRAW[..], &["--id", "1"]].concat();
+    // On a slow machine, the command can exceed the default timeout for other causes.
+    let payment = retry_until_ok(async || user.try_command(&arguments).await).await;
+    assert_eq!(payment["balance"]["available"], "9.00");
+    let get_index =
+        |table| if let Table::Paths { positions, .. } = table { Some(positions.start / WINDOW_SIZE) } else { None };
+    let tables = Vec::from_iter(user.gateways.take_exchanges().iter().flat_map(Exchange::list_tables));
+    assert_eq!(BTreeSet::from_iter(tables.into_iter().filter_map(get_index)), [0, 1, 2].into());
 }

@@ -8,6 +8,7 @@ use crate::{Banks, Result};
 use septet_api::reads::{Table, WINDOW_SIZE, get_window};
 use septet_ledger::view::BucketEntry;
 use std::{ops::Range, time::Duration};
+use tokio::time::timeout;
 
 /// At 3,000 payments/s of others, 10,200 commit within this time.
 const MIN_COVER_MS: u64 = 3_400;
@@ -18,6 +19,8 @@ const GROUP_SIZE: u64 = 16 * WINDOW_SIZE;
 const MAX_RANGE_SIZE: u64 = 32 * WINDOW_SIZE;
 /// The time that a bank may need to load one entry.
 const BOUNDARY_ALLOWANCE: Duration = Duration::from_millis(10);
+/// A read of paths waits for the times of the boundaries for the wallet's timeout divided by this: 2.5 s by default.
+const BOUNDARY_TIMEOUT_DIVISOR: u32 = 8;
 
 /// Returns `lookup_start` if the notes that lookups have found from there up to `note_count` are read from every
 /// window of that range. Banks see the range anyway, so such reads show nothing about the positions of the notes.
@@ -69,6 +72,19 @@ impl Banks {
             covers.extend(group_covers.into_iter().filter(has_note));
         }
         Ok(covers)
+    }
+
+    /// Like [`Self::fetch_covers`], but returns the whole groups unless the banks send the times of their boundaries
+    /// promptly. Those times can need an archive, and a payment must not wait for one.
+    ///
+    /// Banks see the groups in either case, and a group hides a position at least as well as any of its covers.
+    pub(super) async fn fetch_covers_or_groups(&self, positions: &[u64], note_count: u64) -> Vec<Range<u64>> {
+        let covers = timeout(self.get_timeout() / BOUNDARY_TIMEOUT_DIVISOR, self.fetch_covers(positions, note_count));
+        covers.await.ok().and_then(Result::ok).unwrap_or_else(|| {
+            let mut groups = Vec::from_iter(positions.iter().map(|&position| get_group(position, note_count)));
+            groups.dedup();
+            groups
+        })
     }
 
     async fn fetch_group_covers(&self, group: Range<u64>, note_count: u64) -> Result<Vec<Range<u64>>> {

@@ -128,10 +128,15 @@ impl Banks {
             bucket: GetBucket { prefix: 0, prefix_bits: 0, positions },
             note_count,
         };
-        self.read_covers(anchor, tree, positions, cover_start, create_table).await
+        let cover_start = cover_start.filter(|_| !positions.is_empty());
+        let mut covers = self.fetch_covers(cover_start.as_ref().map_or(positions, from_ref), anchor.note_count).await?;
+        if cover_start.is_some() {
+            covers[0].end = anchor.note_count;
+        }
+        self.read_covers(anchor, tree, positions, covers, create_table).await
     }
 
-    /// Like [`Self::fetch_notes`], but returns only the paths, for which banks need no archived entry of a window.
+    /// Like [`Self::fetch_notes`], but returns only the paths, for which banks need no archived entry.
     pub(crate) async fn fetch_note_paths(
         &self,
         anchor: &Anchor,
@@ -139,7 +144,8 @@ impl Banks {
         positions: &[u64],
     ) -> Result<PartialNoteTree> {
         let create_table = |positions, note_count| Table::Paths { positions, note_count };
-        Ok(self.read_covers(anchor, tree, positions, None, create_table).await?.nodes)
+        let covers = self.fetch_covers_or_groups(positions, anchor.note_count).await;
+        Ok(self.read_covers(anchor, tree, positions, covers, create_table).await?.nodes)
     }
 
     async fn read_covers(
@@ -147,15 +153,10 @@ impl Banks {
         anchor: &Anchor,
         tree: &PartialNoteTree,
         positions: &[u64],
-        cover_start: Option<u64>,
+        covers: Vec<Range<u64>>,
         create_table: fn(Range<u64>, u64) -> Table,
     ) -> Result<Notes> {
         let note_count = anchor.note_count;
-        let cover_start = cover_start.filter(|_| !positions.is_empty());
-        let mut covers = self.fetch_covers(cover_start.as_ref().map_or(positions, from_ref), note_count).await?;
-        if cover_start.is_some() {
-            covers[0].end = note_count;
-        }
         let (mut selections, mut first_index) = (Vec::new(), 0);
         for cover in covers {
             let end_index = positions.partition_point(|&position| position < cover.end);
