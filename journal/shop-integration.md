@@ -10,7 +10,18 @@ compared by reasoning, and only the chosen ones were built.
 Scoped tokens are rows of the shop's database, so the backup has them, and a revocation is durable when it is answered. Each call with such a token makes one query. A copy in memory would save it, but could disagree with the table after a
 caller disconnects during a commit. One function maps a route to its scopes, and an unlisted route needs the main token. A test applies it to every operation of the OpenAPI document.
 
-Whoever has the main token can create others, so replacing a leaked main token must end those too. Each row names its issuer, and a start deletes the rows of other issuers. That is also the remedy for an old copy, which has the tokens that were revoked since.
+Whoever has the main token can create others, so replacing a leaked main token must end those too. Each row names its issuer, and a start deletes the rows of other issuers.
+
+An old copy has the tokens that were revoked since, so a revocation must be stored outside the directory.
+
+| Option | Why, or why not |
+|---|---|
+| Revoke all tokens in a directory that may be a copy | A crash looks the same, and a rollback of the file system leaves no sign. Every till would stop after a restore |
+| Only in the mailbox snapshot | Both hosts can lose it, and it has a fixed size |
+| **A marker on the ledger** | Chosen. It is an alias without a payment, so it needs no new rule, and banks cannot tell it from a payment. It costs one proof |
+
+A shop must sell while it cannot reach the banks, so it accepts every token of its database until its first sync. It stores the token's hash with each transfer, and compares that with the markers before it pays. A revoked token can thus read and issue requests
+for some seconds, but moves no money. A revocation is still lost if the machine is lost before the marker has committed, a host has it, or the backup has it. `keeps_tokens_revoked_in_an_old_copy` is the test.
 
 ## Cancellation
 

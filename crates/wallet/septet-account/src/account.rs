@@ -319,6 +319,11 @@ impl Account {
         Step::run_query(reader, 0, |step| paid_ids::find_payment(step, id))
     }
 
+    /// Returns whether this copy has had an [`Input::RecordMarker`] with `id`, or has found another copy's on the ledger.
+    pub fn has_marker(&self, reader: &dyn RecordReader, id: PaymentId) -> Result<bool, StorageError> {
+        Step::run_query(reader, 0, |step| paid_ids::has_caller_key(step, id.get_caller_key()))
+    }
+
     /// Lists the committed payments of `group`. An old copy knows them all after its first [`crate::Event::Synced`].
     pub fn list_group_payments(
         &self,
@@ -410,6 +415,12 @@ impl Account {
                 self.payments.queue_unnamed(step, instruction, get_ledger_prefix(&self.identity.ledger.id), funds);
             }
             Input::Acknowledge(id) => self.payments.acknowledge_payment(step, id),
+            // A marker is an alias without a payment.
+            Input::RecordMarker(id) => {
+                if paid_ids::add_alias(step, id) {
+                    self.payments.add_unrecorded_alias(step, id);
+                }
+            }
             Input::Cancel(id) => {
                 let Some(id) = self.payments.resolve_id(id) else { return };
                 self.payments.fail_payment(step, id, Failure::Cancelled);

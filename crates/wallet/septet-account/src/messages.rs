@@ -30,6 +30,9 @@ pub enum Input {
     PayUnnamed(Instruction),
     /// The user has seen the result of the unnamed payment with this [`SentPayment::id`].
     Acknowledge(PaymentId),
+    /// Records on the ledger, in an operation that pays nothing, an id that no payment uses. Every copy of the wallet
+    /// then has it after a scan, in [`crate::Account::has_marker`].
+    RecordMarker(PaymentId),
     /// Stops a pending payment. It can still end as paid.
     Cancel(PaymentId),
     /// Looks for the operations of other copies of the wallet, and ends in [`Event::Synced`].

@@ -7,6 +7,7 @@
 //! - `feed` copies the wallet's events to the database.
 //! - `search` finds at the banks what the mailboxes have not delivered, and puts the payments in ledger order.
 //! - `payer` pays the refunds and withdrawals.
+//! - `revocations` keeps revoked tokens revoked in every copy of the shop.
 //! - `webhooks` delivers the queued events.
 
 mod api;
@@ -18,6 +19,7 @@ mod feed;
 mod model;
 mod payer;
 mod records;
+mod revocations;
 mod search;
 mod state;
 mod token;
@@ -35,9 +37,7 @@ use tokio::task::JoinSet;
 use self::{
     backup::Backup,
     database::Database,
-    records::{
-        cursors::load_cursor, events::enable_events, requests::list_earlier_requests, tokens::delete_foreign_tokens,
-    },
+    records::{cursors::load_cursor, events::enable_events, requests::list_earlier_requests, tokens::set_main_token},
     state::Shop,
     token::TokenHash,
     webhooks::{Endpoint, deliver_events},
@@ -127,6 +127,7 @@ impl ShopServer {
             tasks.spawn(feed::follow_feed(shop.clone()));
             tasks.spawn(search::search_periodically(shop.clone()));
             tasks.spawn(payer::pay_transfers(shop.clone()));
+            tasks.spawn(revocations::exchange_revocations(shop.clone()));
             tokio::select! {
                 Some(result) = tasks.join_next() => anyhow::Ok(result??),
                 never = server.serve(api::create_router(shop.clone())) => Ok(never),
@@ -146,7 +147,7 @@ impl ShopServer {
 /// Brings the database and the wallet up to date with each other, without the network.
 async fn prepare_shop(shop: &Arc<Shop>) -> Result<()> {
     let main_token_hash = shop.main_token_hash;
-    shop.database.run_operation(move |connection| delete_foreign_tokens(connection, main_token_hash)).await?;
+    shop.database.run_operation(move |connection| set_main_token(connection, main_token_hash)).await?;
     shop.cancel_outdated_withdrawals().await?;
     let load_state = |connection: &_| {
         let requests = list_earlier_requests(connection, load_cursor::<SearchCursor>(connection)?.time_ms)?;

@@ -158,6 +158,9 @@ pub struct Transfer {
     /// Whether a restart of the ledger has lost the payment of this pending transfer.
     #[serde(skip)]
     pub is_lost: bool,
+    /// The hashes of the token that has started it and of the main token, until the shop has checked both.
+    #[serde(skip)]
+    pub token_hashes: Option<[u8; 64]>,
 }
 
 /// The state of the wallet.

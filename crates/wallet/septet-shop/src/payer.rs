@@ -13,9 +13,12 @@ use crate::{
     model::{Failure, Transfer, TransferStatus},
     records::{
         refunds::{check_refund, list_paid_refunds},
-        transfers::{TransferKind, fail_transfer, find_transfer, list_pending_transfers, settle_transfer},
+        transfers::{
+            TransferKind, confirm_token, fail_transfer, find_transfer, list_pending_transfers, settle_transfer,
+        },
     },
     state::Shop,
+    token::TokenHash,
 };
 
 /// The pause before another attempt at a payment that the wallet has given up for a cause that can end.
@@ -113,6 +116,18 @@ impl Shop {
         Ok(Some(instruction.with_limited_group(group, limit).with_id(id)))
     }
 
+    /// Returns whether the token of `transfer` was valid. An old copy accepts a revoked one until it has read the ledger.
+    async fn check_token(&self, transfer: &Transfer) -> Result<bool> {
+        let Some(hashes) = transfer.token_hashes else { return Ok(true) };
+        if !self.select_revoked_tokens(hashes.as_chunks().0.iter().copied().map(TokenHash).collect()).await?.is_empty()
+        {
+            return Ok(false);
+        }
+        let transfer = transfer.clone();
+        self.database.run_operation(move |connection| confirm_token(connection, &transfer)).await?;
+        Ok(true)
+    }
+
     /// Makes one attempt at the pending `transfer`. It returns an error other than [`WalletError::Storage`] only if
     /// nothing was paid and repeating it would not help.
     async fn attempt_transfer(self: &Arc<Self>, transfer: &Transfer) -> Result<()> {
@@ -127,6 +142,9 @@ impl Shop {
         } else if transfer.is_lost {
             let message = "a restart of the ledger has lost the payment";
             return self.store_failure(transfer, Failure::new(WalletError::LostBlocks.get_code(), message)).await;
+        } else if !self.check_token(transfer).await? {
+            let failure = Failure::new("revoked_token", "the token that started the transfer is revoked");
+            return self.store_failure(transfer, failure).await;
         }
         loop {
             let Some(instruction) = self.create_instruction(transfer).await? else { return Ok(()) };

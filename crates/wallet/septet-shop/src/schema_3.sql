@@ -41,6 +41,9 @@ ALTER TABLE transfers ADD COLUMN second_key BLOB;
 ALTER TABLE transfers ADD COLUMN time_ms INTEGER;
 -- Whether a restart of the ledger has lost the payment of this pending transfer.
 ALTER TABLE transfers ADD COLUMN is_lost INTEGER NOT NULL DEFAULT 0;
+-- The hashes of the token that started this pending transfer and of the main token, until the shop has checked that no
+-- other copy has revoked either.
+ALTER TABLE transfers ADD COLUMN token_hashes BLOB;
 CREATE INDEX transfers_by_first_key ON transfers (first_key);
 CREATE INDEX transfers_by_second_key ON transfers (second_key);
 
@@ -68,6 +71,9 @@ CREATE TABLE tokens (
     -- A JSON array.
     scopes TEXT NOT NULL
 ) STRICT;
+
+-- The hashes of the revoked tokens that the wallet has yet to get, in order to record them on the ledger.
+CREATE TABLE revoked_tokens (hash BLOB PRIMARY KEY) STRICT;
 
 -- The webhook events that the receiver has not acknowledged.
 CREATE TABLE events (

@@ -29,6 +29,10 @@ pub struct Shop {
     pub wallet: Wallet,
     pub beneficiary: Option<Beneficiary>,
     pub main_token_hash: TokenHash,
+    /// Is set if the wallet knows that the main token has been replaced. The shop then accepts no token.
+    pub main_token_revocation: SetOnce<()>,
+    /// Tells that a token may have been revoked.
+    pub revocation_signal: Notify,
     pub topics: Topics,
     /// A checkout page waits for a change only with a permit.
     pub checkout_permits: Semaphore,
@@ -64,6 +68,8 @@ impl Shop {
             beneficiary,
             topics: Topics::new(max_long_poll_count),
             main_token_hash,
+            main_token_revocation: SetOnce::new(),
+            revocation_signal: Notify::new(),
             checkout_permits: Semaphore::new(max_long_poll_count / LONG_POLLS_PER_CHECKOUT),
             webhooks: Arc::default(),
             payer_signal: Notify::new(),

@@ -4,6 +4,7 @@ mod backup;
 mod load;
 mod model;
 mod old_copies;
+mod tokens;
 
 use crate::common::{retry_until_ok, wait_until};
 use crate::gateway::{Behavior, Exchange};

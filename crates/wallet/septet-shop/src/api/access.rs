@@ -46,7 +46,7 @@ fn check_scopes(token: &Token, route: &str, is_read: bool) -> Result<()> {
     Err(ErrorCode::Forbidden.with_message(message))
 }
 
-pub async fn check_access(State(shop): ShopState, request: Request, next: Next) -> Result<Response> {
+pub async fn check_access(State(shop): ShopState, mut request: Request, next: Next) -> Result<Response> {
     let create_error = || {
         ErrorCode::Unauthenticated.with_message(format_args!(
             "send a scoped token, or the content of the file {TOKEN_FILE_NAME}, as `Authorization: Bearer TOKEN`"
@@ -54,11 +54,17 @@ pub async fn check_access(State(shop): ShopState, request: Request, next: Next) 
     };
     let hash = request.headers().get(AUTHORIZATION).and_then(|value| TokenHash::from_header(value.as_bytes()));
     let hash = hash.ok_or_else(create_error)?;
+    if shop.main_token_revocation.initialized() {
+        return Err(ErrorCode::Unauthenticated.with_message(format_args!(
+            "the main token was replaced earlier; delete the file {TOKEN_FILE_NAME} and restart the server"
+        )));
+    }
     if !hash.is_equal(&shop.main_token_hash) {
         let token = shop.database.run_operation(move |connection| tokens::find_token(connection, hash)).await?;
         let route = request.extensions().get::<MatchedPath>().map_or("", MatchedPath::as_str);
         check_scopes(&token.ok_or_else(create_error)?, route, request.method().is_safe())?;
     }
+    request.extensions_mut().insert(hash);
     Ok(next.run(request).await)
 }
 
@@ -92,7 +98,12 @@ pub async fn list_tokens(State(shop): ShopState) -> Result<Json<TokenList>> {
     responses((status = 200, description = "Success", body = Token), ApiError)
 )]
 pub async fn revoke_token(State(shop): ShopState, Id { id }: Id) -> Result<Json<Token>> {
-    shop.database.run_operation(move |connection| tokens::delete_token(connection, &id)).await.map(Json)
+    let state = shop.clone();
+    let revoke = move |connection: &_| {
+        state.revocation_signal.notify_one();
+        tokens::revoke_token(connection, &id)
+    };
+    shop.database.run_operation(revoke).await.map(Json)
 }
 
 #[cfg(test)]

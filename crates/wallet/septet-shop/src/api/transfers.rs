@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use axum::{Json, extract::State};
+use axum::{Extension, Json, extract::State};
 use septet_crypto::Amount;
 use septet_wallet::{Instruction, PaymentRequest};
 
@@ -15,6 +15,7 @@ use crate::{
     model::{NewRefund, NewWithdrawal, Transfer, TransferStatus},
     records::transfers::{TransferKind, find_repeated_transfer, find_transfer, insert_transfer},
     state::Shop,
+    token::TokenHash,
     topics::Topic,
 };
 
@@ -37,8 +38,10 @@ async fn wait_for_transfer(shop: &Shop, kind: TransferKind, id: &str, wait: Wait
     }
 }
 
-async fn start_transfer(shop: &Arc<Shop>, transfer: Transfer) -> Result<Json<Transfer>> {
+async fn start_transfer(shop: &Arc<Shop>, token_hash: TokenHash, transfer: Transfer) -> Result<Json<Transfer>> {
     check_amount(transfer.minor_units)?;
+    let token_hashes = [token_hash.0, shop.main_token_hash.0].as_flattened().first_chunk().copied();
+    let transfer = Transfer { token_hashes, ..transfer };
     let state = shop.clone();
     shop.database
         .run_operation(move |connection| {
@@ -60,11 +63,16 @@ async fn start_transfer(shop: &Arc<Shop>, transfer: Transfer) -> Result<Json<Tra
     put, path = "/v1/refunds/{id}", params(Id), request_body = NewRefund,
     responses((status = 200, description = "Success", body = Transfer), ApiError)
 )]
-pub async fn put_refund(State(shop): ShopState, Id { id }: Id, Body(terms): Body<NewRefund>) -> Result<Json<Transfer>> {
+pub async fn put_refund(
+    State(shop): ShopState,
+    Extension(token_hash): Extension<TokenHash>,
+    Id { id }: Id,
+    Body(terms): Body<NewRefund>,
+) -> Result<Json<Transfer>> {
     let payee: PaymentRequest = terms.payee.parse().map_err(create_input_error)?;
     Instruction::for_request(&payee, Some(Amount(terms.minor_units))).map_err(create_input_error)?;
     let refund = Transfer::new(id, terms.minor_units, payee.to_string(), Some(terms.request_id));
-    start_transfer(&shop, Transfer { is_confirmed: terms.confirm_new, ..refund }).await
+    start_transfer(&shop, token_hash, Transfer { is_confirmed: terms.confirm_new, ..refund }).await
 }
 
 /// Returns a refund, and optionally waits until it is paid or has failed.
@@ -83,11 +91,12 @@ pub async fn get_refund(State(shop): ShopState, Id { id }: Id, Query(wait): Quer
 )]
 pub async fn put_withdrawal(
     State(shop): ShopState,
+    Extension(token_hash): Extension<TokenHash>,
     Id { id }: Id,
     Body(terms): Body<NewWithdrawal>,
 ) -> Result<Json<Transfer>> {
     let beneficiary = shop.beneficiary.as_ref().map(ToString::to_string).unwrap_or_default();
-    start_transfer(&shop, Transfer::new(id, terms.minor_units, beneficiary, None)).await
+    start_transfer(&shop, token_hash, Transfer::new(id, terms.minor_units, beneficiary, None)).await
 }
 
 /// Returns a withdrawal, and optionally waits until it is paid or has failed.

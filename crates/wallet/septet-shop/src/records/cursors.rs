@@ -36,6 +36,14 @@ impl Cursor for WebhookSwitch {
     const NAME: &str = "webhooks";
 }
 
+/// The hash of the main token at the last start.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct LastMainToken(pub Option<[u8; 32]>);
+
+impl Cursor for LastMainToken {
+    const NAME: &str = "main_token";
+}
+
 pub fn store_cursor<T: Cursor>(connection: &Connection, cursor: &T) -> Result<()> {
     connection.prepare_cached("REPLACE INTO cursors VALUES (?, ?)")?.execute((T::NAME, encode(cursor)))?;
     Ok(())

@@ -2,6 +2,7 @@
 
 use rusqlite::{Connection, Error::FromSqlConversionFailure, OptionalExtension as _, Row, types::Type};
 
+use super::cursors::{LastMainToken, load_cursor, store_cursor};
 use crate::{
     error::{ErrorCode, Result},
     model::Token,
@@ -38,13 +39,38 @@ pub fn list_tokens(connection: &Connection) -> Result<Vec<Token>> {
     Ok(connection.prepare("SELECT * FROM tokens ORDER BY id")?.query_map([], read_token)?.collect::<Result<_, _>>()?)
 }
 
-pub fn delete_token(connection: &Connection, id: &str) -> Result<Token> {
+pub fn list_token_hashes(connection: &Connection) -> Result<Vec<TokenHash>> {
+    let mut statement = connection.prepare_cached("SELECT hash FROM tokens")?;
+    Ok(statement.query_map([], |row| row.get(0).map(TokenHash))?.collect::<Result<_, _>>()?)
+}
+
+/// Lists the revoked tokens that the wallet has yet to get.
+pub fn list_unrecorded_revocations(connection: &Connection) -> Result<Vec<TokenHash>> {
+    let mut statement = connection.prepare_cached("SELECT hash FROM revoked_tokens")?;
+    Ok(statement.query_map([], |row| row.get(0).map(TokenHash))?.collect::<Result<_, _>>()?)
+}
+
+/// Deletes all rows about the token with `hash`, whose revocation the wallet has.
+pub fn forget_token(connection: &Connection, hash: TokenHash) -> Result<()> {
+    connection.execute("DELETE FROM tokens WHERE hash = ?", [hash.0])?;
+    connection.execute("DELETE FROM revoked_tokens WHERE hash = ?", [hash.0])?;
+    Ok(())
+}
+
+pub fn revoke_token(connection: &Connection, id: &str) -> Result<Token> {
+    connection.execute("INSERT OR IGNORE INTO revoked_tokens SELECT hash FROM tokens WHERE id = ?", [id])?;
     let token = connection.query_one("DELETE FROM tokens WHERE id = ? RETURNING *", [id], read_token).optional()?;
     token.ok_or_else(|| ErrorCode::NotFound.with_message(format_args!("there is no token with the id {id:?}")))
 }
 
-/// Deletes the tokens that another main token has created, since whoever had that one could create any.
-pub fn delete_foreign_tokens(connection: &Connection, issuer_hash: TokenHash) -> Result<()> {
-    connection.execute("DELETE FROM tokens WHERE issuer_hash != ?", [issuer_hash.0])?;
-    Ok(())
+/// Revokes an earlier main token, and deletes the tokens that it has created, since whoever had it could create any.
+pub fn set_main_token(connection: &Connection, hash: TokenHash) -> Result<()> {
+    let LastMainToken(last_hash) = load_cursor(connection)?;
+    if last_hash == Some(hash.0) {
+        return Ok(());
+    } else if let Some(last_hash) = last_hash {
+        connection.execute("INSERT OR IGNORE INTO revoked_tokens VALUES (?)", [last_hash])?;
+    }
+    connection.execute("DELETE FROM tokens WHERE issuer_hash != ?", [hash.0])?;
+    store_cursor(connection, &LastMainToken(Some(hash.0)))
 }

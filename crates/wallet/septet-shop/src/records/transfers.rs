@@ -50,6 +50,7 @@ impl Transfer {
             error: None,
             is_confirmed: false,
             is_lost: false,
+            token_hashes: None,
         }
     }
 
@@ -87,6 +88,7 @@ fn read_transfer(row: &Row<'_>) -> rusqlite::Result<Transfer> {
         error: error.map(|(code, message)| Failure { code, message }),
         is_confirmed: row.get("is_confirmed")?,
         is_lost: row.get("is_lost")?,
+        token_hashes: row.get("token_hashes")?,
         ..Transfer::new(row.get("id")?, row.get("minor_units")?, row.get("payee")?, row.get("request_id")?)
     })
 }
@@ -124,7 +126,7 @@ pub fn find_repeated_transfer(connection: &Connection, transfer: &Transfer) -> R
 
 /// Stores the pending `transfer`, or returns the equal one with its id. It replaces one that has failed.
 pub fn insert_transfer(connection: &Connection, transfer: Transfer) -> Result<Transfer> {
-    let Transfer { id, minor_units, payee, request_id, is_confirmed, .. } = &transfer;
+    let Transfer { id, minor_units, payee, request_id, is_confirmed, token_hashes, .. } = &transfer;
     let kind = transfer.get_kind();
     if let Some(earlier) = find_repeated_transfer(connection, &transfer)? {
         return Ok(earlier);
@@ -137,10 +139,12 @@ pub fn insert_transfer(connection: &Connection, transfer: Transfer) -> Result<Tr
     if statement.query_one([], |row| row.get::<_, usize>(0))? >= MAX_PENDING_TRANSFERS {
         return Err(ErrorCode::Unavailable.with_message(format_args!("{MAX_PENDING_TRANSFERS} transfers are pending")));
     }
-    let sql = "REPLACE INTO transfers (kind, id, minor_units, payee, request_id, is_confirmed, first_key, second_key)
-        VALUES (?, ?, ?, ?, ?, ?, ?, ?)";
+    let sql = "REPLACE INTO transfers
+        (kind, id, minor_units, payee, request_id, is_confirmed, first_key, second_key, token_hashes)
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let [first_key, second_key] = transfer.derive_payment_id().to_keys();
-    let values = (kind.get_name(), id, minor_units, payee, request_id, is_confirmed, first_key, second_key);
+    let values =
+        (kind.get_name(), id, minor_units, payee, request_id, is_confirmed, first_key, second_key, token_hashes);
     connection.prepare_cached(sql)?.execute(values)?;
     Ok(transfer)
 }
@@ -149,6 +153,13 @@ pub fn insert_transfer(connection: &Connection, transfer: Transfer) -> Result<Tr
 pub fn list_pending_transfers(connection: &Connection) -> Result<Vec<Transfer>> {
     let sql = format!("SELECT * FROM transfers WHERE {IS_PENDING} ORDER BY kind, rowid");
     Ok(connection.prepare_cached(&sql)?.query_map([], read_transfer)?.collect::<Result<_, _>>()?)
+}
+
+/// Records that the token of `transfer` was valid, so that no later revocation fails the transfer.
+pub fn confirm_token(connection: &Connection, transfer: &Transfer) -> Result<()> {
+    let sql = "UPDATE transfers SET token_hashes = NULL WHERE kind = ? AND id = ?";
+    connection.prepare_cached(sql)?.execute((transfer.get_kind().get_name(), &transfer.id))?;
+    Ok(())
 }
 
 /// Computes the keys of the transfers that an earlier version has stored.

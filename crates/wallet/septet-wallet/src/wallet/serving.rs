@@ -103,6 +103,22 @@ impl Wallet {
         self.engine.wait_until(u64::MAX, |activity, _| !activity.is_revoking).await
     }
 
+    /// Stores `id`, which no payment uses, and later records it on the ledger in an operation that pays nothing, so that
+    /// every copy of the wallet finds it. The wallet must have synced once.
+    pub async fn record_marker(&self, id: PaymentId) -> Result<()> {
+        self.apply_input(Input::RecordMarker(id)).await
+    }
+
+    /// Returns for each of `ids` whether a copy has passed it to [`Self::record_marker`], as of the last sync.
+    pub async fn find_markers(&self, ids: Vec<PaymentId>) -> Result<Vec<bool>> {
+        let find_markers = move |store: &Store| {
+            let has_marker =
+                |id| store.account.as_ref().map_or(Ok(false), |account| account.has_marker(&store.records, id));
+            Ok(ids.into_iter().map(has_marker).collect::<std::result::Result<_, _>>()?)
+        };
+        self.engine.read_store(find_markers).await
+    }
+
     /// Like [`Self::cancel_payment`] for each of `ids`, in one step, so that none starts while another is cancelled.
     pub async fn cancel_payments(&self, ids: Vec<PaymentId>) -> Result<()> {
         let prepare = |draft: &mut Draft<'_>| {

@@ -131,9 +131,9 @@ fn revokes_a_token_by_its_id_or_with_the_main_token() {
     insert("a", first_hash).unwrap();
     assert_eq!(insert("a", second_hash).unwrap_err().code, ErrorCode::IdConflict);
     insert("b", second_hash).unwrap();
-    delete_token(connection, "a").unwrap();
-    delete_foreign_tokens(connection, main_hash).unwrap();
+    revoke_token(connection, "a").unwrap();
+    set_main_token(connection, main_hash).unwrap();
     assert_eq!(find_ids(), [None, Some("b".into())]);
-    delete_foreign_tokens(connection, new_main_hash).unwrap();
+    set_main_token(connection, new_main_hash).unwrap();
     assert_eq!(find_ids(), [None, None]);
 }
