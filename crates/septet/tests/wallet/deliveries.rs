@@ -4,9 +4,11 @@ use crate::common::{TIMEOUT, retry_until_ok, wait_until};
 use crate::gateway::{Behavior, HostBehavior};
 use crate::network::{HOME_BANK, Network};
 use crate::proxy::ShapedLink;
-use crate::user::{User, get_text};
+use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
+use septet_account::{Keys, parse_mnemonic};
 use septet_crypto::Amount;
 use septet_devnet::Service;
+use septet_mailbox::OwnerKey;
 use septet_proof::circuit::Circuit;
 use septet_wallet::{ConnectionSettings, HistoryEntry, Instruction, Memo, Options, PaymentId, SyncOptions};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -35,6 +37,18 @@ impl User {
             if is_host_dropped() { HostBehavior::DropRequest } else { HostBehavior::Forward }
         });
         signal
+    }
+
+    /// Returns the balance after a sync that scans no outputs, and whether the wallet warns of lost messages.
+    async fn sync_without_scan(&self) -> (String, bool) {
+        let balance = self.run_command(&["sync", "--max-scan-count", "0"]).await["balance"].take();
+        (get_text(&balance["available"]), balance["unscanned_count"] != 0)
+    }
+
+    fn set_second_host_behavior(&self, create_behavior: fn() -> HostBehavior) {
+        self.gateways.set_host_policy(move |request| {
+            if request.host_name == "host-2" { create_behavior() } else { HostBehavior::Forward }
+        });
     }
 
     fn forward_requests(&self) {
@@ -176,18 +190,81 @@ async fn recovers_the_payments_that_hosts_have_lost() {
     pay_amount("16").await;
     payer.sync_balance().await;
     network.wipe_hosts(selectors[0]).await;
-    let sync_without_scan = async || {
-        let balance = payee.run_command(&["sync", "--max-scan-count", "0"]).await["balance"].take();
-        (get_text(&balance["available"]), balance["unscanned_count"] != 0)
-    };
-    payee.gateways.set_host_policy(|request| {
-        if request.host_name == "host-2" { HostBehavior::Fail } else { HostBehavior::Forward }
-    });
-    let (available, has_warning) = sync_without_scan().await;
+    payee.set_second_host_behavior(|| HostBehavior::Fail);
+    let (available, has_warning) = payee.sync_without_scan().await;
     // On a slow machine, the wallet can search at the banks before the first host answers.
     assert!(has_warning || available == "31.00", "{available}");
     payee.forward_requests();
-    wait_until("the warning ends", async || sync_without_scan().await == ("31.00".to_owned(), false)).await;
+    wait_until("the warning ends", async || payee.sync_without_scan().await == ("31.00".to_owned(), false)).await;
+}
+
+/// Pays `payee` 1.00 until both of its hosts have a snapshot, and returns the number of payments.
+async fn store_snapshots(network: &Network, payer: &User, payee: &User) -> u32 {
+    let phrase = get_text(&payee.run_command(&["show", "--seed-phrase"]).await["seed_phrase"]);
+    let keys = Keys::derive(&parse_mnemonic(&phrase).unwrap().to_seed(""), HOME_BANK);
+    let sessions = network.connect_hosts().open_sessions(&OwnerKey::new(keys.get_decryption_key().as_bytes()));
+    let mut payment_count = 0;
+    for session in sessions.unwrap() {
+        wait_until("the host has a snapshot", async || {
+            if session.read_snapshot().await.is_ok_and(|snapshot| snapshot.is_some()) {
+                return true;
+            }
+            payer.run_command(&["pay", &payee.get_address().to_string(), "--amount", "1"]).await;
+            payment_count += 1;
+            payee.sync_balance().await;
+            false
+        })
+        .await;
+    }
+    payment_count
+}
+
+/// Each payee stores a snapshot while the first host has lost its data and the second fails, and then loses its directory.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lets_the_other_host_decide_a_provisional_gap_after_a_restore() {
+    let mut network = Network::start().await;
+    let (payer, payee, other_payee) =
+        tokio::join!(User::create(&network, 10_000), User::create(&network, 0), User::create(&network, 0));
+    let expected = format!("{}.00", store_snapshots(&network, &payer, &payee).await + 8);
+    store_snapshots(&network, &payer, &other_payee).await;
+    payer.run_command(&["pay", &payee.get_address().to_string(), "--amount", "8"]).await;
+    payer.sync_balance().await;
+    network.wipe_hosts(|service| service.name == "host-1").await;
+    for user in [&payee, &other_payee] {
+        user.set_second_host_behavior(|| HostBehavior::Fail);
+        wait_until("the gap is provisional", async || user.sync_without_scan().await.1).await;
+        user.delete_wallet().await;
+        user.forward_requests();
+    }
+
+    payee.run_command(&RESTORE_WITHOUT_SCAN).await;
+    wait_until("the warning ends", async || payee.sync_without_scan().await == (expected.clone(), false)).await;
+
+    network.wipe_hosts(|service| service.name == "host-2").await;
+    other_payee.run_command(&RESTORE_WITHOUT_SCAN).await;
+    wait_until("the wallet warns", async || other_payee.sync_without_scan().await.1).await;
+}
+
+/// The second host never fails a poll, so the listener has no outage, in which it would read both mailboxes.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn notices_a_gap_while_it_listens() {
+    let mut network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    store_snapshots(&network, &payer, &payee).await;
+    payee.set_second_host_behavior(|| HostBehavior::DropRequest);
+    let (wallet, first_sync) = (payee.open_wallet(), Notify::new());
+    let check_gap = async {
+        first_sync.notified().await;
+        network.wipe_hosts(|service| service.name == "host-1").await;
+        wait_until("the wallet warns", async || wallet.get_status().unscanned_count > 0).await;
+    };
+    tokio::select! {
+        Err(error) = wallet.listen(false, |result| _ = result.map(|()| first_sync.notify_one())) => panic!("{error}"),
+        () = check_gap => {}
+    }
+    wallet.close().unwrap();
+    payee.forward_requests();
+    wait_until("the warning ends", async || !payee.sync_without_scan().await.1).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

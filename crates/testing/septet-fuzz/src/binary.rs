@@ -66,6 +66,7 @@ pub const DECODERS: &[Decoder] = &[
     describe_type::<septet_account::fuzzing::Plaintext>("account_plaintext"),
     describe_type::<septet_account::fuzzing::SnapshotContent>("account_snapshot"),
     describe_type::<septet_wallet::fuzzing::StoredValue>("wallet_record"),
+    describe_type::<septet_wallet::fuzzing::SnapshotContent>("wallet_snapshot"),
     Decoder { generate_input: generate_batch_evidence, ..describe_type::<BatchEvidence>("batch_evidence") },
     describe_type::<ReadRequest>("read_request"),
     describe_type::<ReadResponse>("read_response"),

@@ -29,13 +29,14 @@ pub(crate) struct Snapshot {
 impl Account {
     /// Returns the snapshot with which the driver acknowledges all messages that it has passed to the core.
     ///
-    /// `None` means that it would exceed `max_bytes`. The messages must then stay until more notes are absorbed.
+    /// `None` means that it would exceed `max_bytes`. The messages must then stay until more notes are absorbed. It
+    /// omits a provisional gap, which only the driver of another copy could decide.
     pub fn create_snapshot(&self, max_bytes: usize) -> Option<Vec<u8>> {
         let mut snapshot = Snapshot {
             positions: self.notes.list_positions(0).take(max_bytes).collect(),
             sequences: Vec::new(),
             announced_payments: Vec::new(),
-            may_lack_payments: self.progress.may_lack_payments || self.progress.has_provisional_gap,
+            may_lack_payments: self.progress.may_lack_payments,
         };
         for id in self.jobs.list_reads().take(max_bytes) {
             match id {

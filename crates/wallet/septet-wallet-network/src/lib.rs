@@ -25,10 +25,9 @@ mod witness;
 pub use banks::{Banks, ConnectionSettings, DelayHandler, is_outdated, reject_response};
 pub use error::NetworkError;
 pub use lookups::SearchCursor;
-pub use mail::{Mail, MailListener, MailProgress};
+pub use mail::{MAX_SNAPSHOT_BYTES, Mail, MailListener, MailProgress, SnapshotContent};
 pub use network::{Network, list_restarts};
 pub use records::RecordChange;
-pub use septet_mailbox::MAX_SNAPSHOT_CONTENT_SIZE as MAX_SNAPSHOT_BYTES;
 pub use septet_oblivious::{Statistics, Traffic};
 pub use shared::{SharedNetwork, SubmissionObserver};
 

@@ -153,7 +153,7 @@ impl Network {
 #[expect(dead_code)]
 fn require_send(network: &Network, request: Request, listener: &mut crate::MailListener) -> impl Send {
     let requests = (network.answer_request(request), network.prefetch_witness(), network.complete_paths(&[], &[]));
-    let mail = (network.read_mail(false), listener.wait_for_mail(), network.store_snapshot(Vec::new()));
+    let mail = (network.read_mail(false), listener.wait_for_mail(), network.store_snapshot(Vec::new(), false));
     let searches = (network.find_public_notes(true), network.find_request_payments(&[]), network.scan_outputs(0));
     (requests, mail, searches, network.wait_for_registration(), network.retry_deliveries())
 }

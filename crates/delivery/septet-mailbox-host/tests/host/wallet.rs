@@ -119,7 +119,7 @@ async fn continues_from_its_records_and_merges_another_copy() {
     store_notice(&payer, 1).await;
     assert_eq!(list_amounts(&payee.read_mail(false).await.unwrap().inputs), [1].into());
     assert_eq!(list_amounts(&read_all_mail(&payee).await), [1].into(), "mail that was not accepted comes again");
-    payee.store_snapshot(vec![7]).await.unwrap();
+    payee.store_snapshot(vec![7], false).await.unwrap();
     save_changes(&payee, &mut records);
 
     let payee = open_wallet(&network, 2, &records);
@@ -159,7 +159,7 @@ async fn create_payee_with_unread_notice(network: &Network) -> WalletNetwork {
     let settings = ConnectionSettings { timeout_seconds: TIMEOUT.as_secs() as u32, ..Default::default() };
     let shared = SharedNetwork::new(network.file.clone().into(), settings).unwrap();
     let payee = WalletNetwork::new(shared, create_keys(2), Records::new());
-    payee.store_snapshot(vec![7]).await.unwrap();
+    payee.store_snapshot(vec![7], false).await.unwrap();
     // A payer's wallet would not wait for the second host.
     let (note, nullifier, memo) = (create_note(1), Nullifier(1.into()), String::new());
     let notice =

@@ -1,6 +1,7 @@
 //! Decides whether messages are lost. One host's complete mailbox makes up for a gap in the other's.
 //!
-//! A gap at one host is provisional until the other host has been read, which can happen in a later process.
+//! A gap at one host is provisional until the other host has been read, which can happen in a later process or in
+//! another copy of the wallet.
 
 use super::Mail;
 use super::page::Page;
@@ -10,31 +11,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_account::Input;
 
 /// The host whose mailbox decides a provisional gap at the other host.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub(super) struct AwaitedHost {
     pub name: String,
-    /// Whether the gap is one of a restore, for which only a mailbox with a snapshot is complete.
-    expects_snapshot: bool,
-}
-
-impl AwaitedHost {
-    /// Returns the input that ends the provisional gap, if `page` decides it.
-    pub fn resolve_gap(&self, page: &Page) -> Option<Input> {
-        if page.host != self.name {
-            None
-        } else if page.is_incomplete(self.expects_snapshot) {
-            Some(Input::RecordGap)
-        } else {
-            (!page.mail.has_more).then_some(Input::ClearProvisionalGap)
-        }
-    }
+    /// The mailbox is complete only if its snapshot has at least this version.
+    pub min_snapshot_version: u64,
 }
 
 impl Mail {
     /// Adds `resolution`, the input that ends a provisional gap.
-    pub(super) fn end_provisional_gap(&mut self, resolution: Input) {
+    fn with_resolution(mut self, resolution: Input) -> Self {
         self.inputs.push(resolution);
         self.progress.awaited_host = Some(None);
+        self
     }
 }
 
@@ -43,27 +32,35 @@ impl Network {
         self.lock_records().get_value(&Key::AwaitedHost)
     }
 
-    /// Returns what `pages` show about lost messages. `hosts` are the names of the account's two current hosts.
-    pub(super) fn evaluate_gaps(&self, pages: &[Page], hosts: [&str; 2], expects_snapshot: bool) -> Mail {
-        let (mut mail, mut awaited_host, mut is_new) = (Mail::default(), self.get_awaited_host(), false);
-        for (host, other_host) in [(hosts[0], hosts[1]), (hosts[1], hosts[0])] {
-            if !pages.iter().any(|page| page.host == host && page.is_incomplete(expects_snapshot)) {
-                continue;
-            }
-            if awaited_host.as_ref().is_some_and(|awaited| awaited.name != other_host) {
-                mail.end_provisional_gap(Input::RecordGap);
-                return mail;
-            }
-            let expects_snapshot = expects_snapshot || awaited_host.is_some_and(|awaited| awaited.expects_snapshot);
-            (awaited_host, is_new) = (Some(AwaitedHost { name: other_host.into(), expects_snapshot }), true);
-        }
-        let Some(awaited_host) = awaited_host else { return mail };
-        if let Some(resolution) = pages.iter().find_map(|page| awaited_host.resolve_gap(page)) {
-            mail.end_provisional_gap(resolution);
-        } else if is_new {
-            mail.inputs.push(Input::RecordProvisionalGap);
-            mail.progress.awaited_host = Some(Some(awaited_host));
-        }
+    /// Returns the mail of `pages`, with what they show about lost messages. `hosts` are the names of the account's two
+    /// current hosts. A mailbox whose snapshot precedes `min_snapshot_version` may have lost any message.
+    pub(super) fn combine_pages(&self, pages: Vec<Page>, hosts: [&str; 2], min_snapshot_version: u64) -> Mail {
+        let mut mail = evaluate_gaps(self.get_awaited_host(), &pages, hosts, min_snapshot_version);
+        pages.into_iter().for_each(|page| mail.append_mail(page.mail));
         mail
+    }
+}
+
+fn evaluate_gaps(saved_host: Option<AwaitedHost>, pages: &[Page], hosts: [&str; 2], min_snapshot_version: u64) -> Mail {
+    let mut new_hosts = Vec::from_iter(pages.iter().filter_map(|page| page.awaited_host.clone()));
+    for (host, other_host) in [(hosts[0], hosts[1]), (hosts[1], hosts[0])] {
+        if pages.iter().any(|page| page.host == host && page.is_incomplete(min_snapshot_version)) {
+            new_hosts.push(AwaitedHost { name: other_host.into(), min_snapshot_version });
+        }
+    }
+    let (mut mail, awaited_hosts) = (Mail::default(), new_hosts.iter().chain(&saved_host));
+    let Some(awaited_host) = awaited_hosts.clone().max_by_key(|host| host.min_snapshot_version) else { return mail };
+    if awaited_hosts.clone().any(|host| host.name != awaited_host.name) {
+        return mail.with_resolution(Input::RecordGap);
+    }
+    match pages.iter().find(|page| page.host == awaited_host.name) {
+        Some(page) if page.is_incomplete(awaited_host.min_snapshot_version) => mail.with_resolution(Input::RecordGap),
+        Some(page) if !page.mail.has_more => mail.with_resolution(Input::ClearProvisionalGap),
+        _ if new_hosts.is_empty() => mail,
+        _ => {
+            mail.inputs.push(Input::RecordProvisionalGap);
+            mail.progress.awaited_host = Some(Some(awaited_host.clone()));
+            mail
+        }
     }
 }

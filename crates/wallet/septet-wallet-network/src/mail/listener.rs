@@ -1,6 +1,6 @@
 //! Waits for mail with one long poll at each host, or with periodic reads where a relay would see a long poll end.
 
-use super::Mail;
+use super::{Mail, page::Page};
 use crate::Network;
 use crate::backoff::increase_repeat_delay;
 use crate::witness::NoteCount;
@@ -22,13 +22,15 @@ const RELAYED_READ_INTERVAL: Duration = Duration::from_secs(4);
 const RATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The result of one poll, and the index of its host.
-type Poll = (usize, Option<Mail>);
+type Poll = (usize, Option<Page>);
 
 /// Long polls at the account's hosts. Each continues while the other returns, so neither host can delay the other's mail.
 pub struct MailListener {
     network: Network,
     is_direct: bool,
     polls: SelectAll<BoxStream<'static, Poll>>,
+    /// The names of the account's two current hosts, if `polls` is not empty.
+    hosts: [String; 2],
     /// Whether the latest poll of each host has failed.
     failures: Vec<bool>,
     refresh_time: Instant,
@@ -39,8 +41,16 @@ impl Network {
     /// Starts from the last accepted mail. With `is_direct`, the hosts see the connections, and no relay does.
     pub fn listen_for_mail(&self, is_direct: bool) -> MailListener {
         let (polls, failures, now) = (SelectAll::new(), Vec::new(), Instant::now());
-        let mut listener =
-            MailListener { network: self.clone(), is_direct, polls, failures, refresh_time: now, fallback_time: now };
+        let hosts = Default::default();
+        let mut listener = MailListener {
+            network: self.clone(),
+            is_direct,
+            polls,
+            hosts,
+            failures,
+            refresh_time: now,
+            fallback_time: now,
+        };
         listener.start_polls();
         listener
     }
@@ -57,7 +67,7 @@ impl Network {
             || self.shared.state.ledger_data.is_ledger_busy()
     }
 
-    fn poll_host(&self, session: OwnerSession, is_direct: bool) -> impl stream::Stream<Item = Option<Mail>> + use<> {
+    fn poll_host(&self, session: OwnerSession, is_direct: bool) -> impl stream::Stream<Item = Option<Page>> + use<> {
         let position = self.get_mailbox_record(session.get_host_name()).position;
         stream::unfold(
             (self.clone(), session, position, Duration::ZERO, is_direct.then_some(false)),
@@ -71,10 +81,10 @@ impl Network {
                 let start = Instant::now();
                 let mut page =
                     network.read_consistently(|| network.read_page(&session, position, wait_time)).await.ok();
-                if let Some(page) = &mut page
-                    && let Some(resolution) = network.get_awaited_host().and_then(|host| host.resolve_gap(page))
-                {
-                    page.mail.end_provisional_gap(resolution);
+                if let Some(page) = &mut page {
+                    // A sync beside the listener may have read and acknowledged the messages after `position`.
+                    page.has_gap &=
+                        network.get_mailbox_record(&page.host).position.cursor.index <= position.cursor.index;
                 }
                 let delay = match &page {
                     Some(page) if is_periodic && !page.mail.has_more => RELAYED_READ_INTERVAL,
@@ -84,7 +94,7 @@ impl Network {
                     _ => increase_repeat_delay(delay),
                 };
                 let position = page.as_ref().map_or(position, |page| page.position);
-                Some((page.map(|page| page.mail), (network, session, position, delay, Some(is_periodic))))
+                Some((page, (network, session, position, delay, Some(is_periodic))))
             },
         )
     }
@@ -92,13 +102,15 @@ impl Network {
 
 impl MailListener {
     fn start_polls(&mut self) {
-        let Self { network, is_direct, .. } = &*self;
+        let (network, is_direct) = (&self.network, &self.is_direct);
         let connect = |session: OwnerSession| {
             if *is_direct { session.connect_directly(network.shared.state.dialer.clone()).ok() } else { Some(session) }
         };
-        let sessions = network.open_sessions().unwrap_or_default().into_iter().filter_map(connect).enumerate();
+        let sessions = network.open_sessions().unwrap_or_default();
+        self.hosts = [0, 1].map(|index| sessions.get(index).map_or("", OwnerSession::get_host_name).to_owned());
+        let sessions = sessions.into_iter().filter_map(connect).enumerate();
         self.polls = sessions
-            .map(|(index, session)| network.poll_host(session, *is_direct).map(move |mail| (index, mail)).boxed())
+            .map(|(index, session)| network.poll_host(session, *is_direct).map(move |page| (index, page)).boxed())
             .collect();
         self.failures = vec![false; self.polls.len()];
         self.refresh_time = Instant::now() + DIRECTORY_INTERVAL;
@@ -127,9 +139,12 @@ impl MailListener {
             }
             let deadline = if is_outage { self.fallback_time } else { self.refresh_time };
             match timeout_at(deadline, self.polls.next()).await {
-                Ok(Some((index, mail))) => {
-                    self.failures[index] = mail.is_none();
-                    if let Some(mail) = mail.filter(|mail| !mail.inputs.is_empty()) {
+                Ok(Some((index, page))) => {
+                    self.failures[index] = page.is_none();
+                    // The caller has saved all earlier mail, so the awaited host reflects the other host's pages.
+                    let hosts = self.hosts.each_ref().map(String::as_str);
+                    let mail = self.network.combine_pages(Vec::from_iter(page), hosts, 0);
+                    if !mail.inputs.is_empty() {
                         return mail;
                     }
                 }

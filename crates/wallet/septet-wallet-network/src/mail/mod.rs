@@ -14,8 +14,9 @@ use crate::{Network, NetworkError, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt as _, future::join_all, stream::FuturesUnordered};
 use septet_account::Input;
+use septet_crypto::encode;
 use septet_ledger::GatewayId;
-use septet_mailbox::{Cursor, OwnerKey, Snapshot};
+use septet_mailbox::{Cursor, MAX_SNAPSHOT_CONTENT_SIZE, OwnerKey, Snapshot};
 use septet_mailbox_client::OwnerSession;
 use septet_oblivious::get_time_ms;
 use std::time::Duration;
@@ -31,6 +32,18 @@ const SUSPECTED_STRAGGLER_DELAY_FACTOR: u32 = 1;
 const PAGE_ALLOWANCE: Duration = Duration::from_secs(2);
 /// A wallet without a working host decrypts the outputs that it has not seen, if there are at most this many.
 const MAX_FALLBACK_SCAN_COUNT: u64 = 1 << 16;
+
+/// The largest snapshot of the core. The rest of a [`SnapshotContent`] has under 64 bytes, with a host's name of 32.
+pub const MAX_SNAPSHOT_BYTES: usize = MAX_SNAPSHOT_CONTENT_SIZE - 64;
+
+/// The plaintext of a snapshot at a host.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SnapshotContent {
+    /// The host that decides the provisional gap of the copy that has stored the snapshot.
+    awaited_host: Option<AwaitedHost>,
+    /// The core's snapshot.
+    account: Vec<u8>,
+}
 
 /// What the wallet has found for the account.
 #[derive(Debug, Default)]
@@ -167,6 +180,7 @@ impl Network {
         let (start, awaited_host) = (Instant::now(), self.get_awaited_host().map(|host| GatewayId::Host(host.name)));
         let (mut pages, mut deadline) = (Vec::<Page>::new(), start + self.shared.get_timeout());
         let hosts = [0, 1].map(|index| sessions[index].get_host_name());
+        let min_snapshot_version = u64::from(expects_snapshot);
         let mut error = NetworkError::from_unavailable("no host of the account has answered in time");
         while let Ok(Some((host, result))) = timeout_at(deadline, reads.next()).await {
             silent_hosts.retain(|other| *other != host);
@@ -179,7 +193,7 @@ impl Network {
                     silent_hosts.iter().all(|host| relays.is_suspected(host) && awaited_host.as_ref() != Some(host));
                 let factor = if is_suspected { SUSPECTED_STRAGGLER_DELAY_FACTOR } else { STRAGGLER_DELAY_FACTOR };
                 deadline = Instant::now() + relays.get_hedge_delay() * factor;
-                if pages.iter().all(|page| page.is_incomplete(expects_snapshot)) {
+                if pages.iter().all(|page| page.is_incomplete(min_snapshot_version) || page.awaited_host.is_some()) {
                     // Only a silent host can have the missing messages. The caller's timeout must not precede this one.
                     deadline = deadline.max(start + self.shared.get_timeout() / 2);
                 }
@@ -189,9 +203,7 @@ impl Network {
         if pages.is_empty() {
             return Err(error);
         }
-        let mut mail = self.evaluate_gaps(&pages, hosts, expects_snapshot);
-        pages.into_iter().for_each(|page| mail.append_mail(page.mail));
-        Ok(mail)
+        Ok(self.combine_pages(pages, hosts, min_snapshot_version))
     }
 
     /// Records that the core has the inputs of a [`Mail`]. The resulting changes must be saved with that step.
@@ -216,17 +228,29 @@ impl Network {
         }
     }
 
-    /// Stores `content` at both hosts, and deletes the messages that have been accepted by the time of this call.
+    /// Stores the core's snapshot `account` at both hosts, and deletes the messages that have been accepted by the time of this call.
     ///
-    /// It succeeds if one host has stored it. A host with another copy's newer snapshot changes nothing.
-    pub fn store_snapshot(&self, content: Vec<u8>) -> impl Future<Output = Result<()>> + use<> {
+    /// It succeeds if one host has stored it. A host with another copy's newer snapshot changes nothing. Unless
+    /// `may_lack_payments`, a scan has made up for any provisional gap.
+    pub fn store_snapshot(
+        &self,
+        account: Vec<u8>,
+        may_lack_payments: bool,
+    ) -> impl Future<Output = Result<()>> + use<> {
         let add_position = |session: OwnerSession| (self.get_mailbox_record(session.get_host_name()).position, session);
         // A new snapshot would hide that the awaited host has lost its last one.
-        let awaited_host = self.get_awaited_host().map(|host| host.name);
-        let is_updated = |session: &OwnerSession| awaited_host.as_deref() != Some(session.get_host_name());
+        let awaited_host = self.get_awaited_host();
+        let is_updated =
+            |session: &OwnerSession| awaited_host.as_ref().is_none_or(|host| host.name != session.get_host_name());
         let sessions = self
             .open_sessions()
             .map(|sessions| Vec::from_iter(sessions.into_iter().filter(is_updated).map(add_position)));
+        // Another copy lacks this one's cursor, so only the version shows it that the awaited host has lost data.
+        let awaited_host = awaited_host.filter(|_| may_lack_payments).map(|host| {
+            let known_version = self.get_mailbox_record(&host.name).position.snapshot_version;
+            AwaitedHost { min_snapshot_version: host.min_snapshot_version.max(known_version), ..host }
+        });
+        let content = encode(&SnapshotContent { awaited_host, account });
         let (network, content) = (self.clone(), Snapshot { version: 0, content: content.into() });
         async move {
             let relays = network.shared.get_relays();

@@ -1,10 +1,10 @@
 //! Turns one page of a mailbox into inputs for the core. Anyone can have written it, and the host can lie.
 
-use super::{Mail, MailboxPosition};
+use super::{Mail, MailboxPosition, SnapshotContent, gaps::AwaitedHost};
 use crate::witness::NoteCount;
 use crate::{Network, Result};
 use septet_account::{Input, VerifiedReceipt};
-use septet_crypto::encode;
+use septet_crypto::{decode, encode};
 use septet_ledger::{CurrentCommittee, Height, Sequence};
 use septet_mailbox::{Continuity, Message, Notice, Receipt};
 use septet_mailbox_client::OwnerSession;
@@ -19,13 +19,15 @@ pub(super) struct Page {
     pub mail: Mail,
     pub position: MailboxPosition,
     /// Whether the host lacks messages that neither this copy nor a snapshot has.
-    has_gap: bool,
+    pub has_gap: bool,
+    /// The host that another copy was awaiting when it stored the snapshot that `mail` has.
+    pub awaited_host: Option<AwaitedHost>,
 }
 
 impl Page {
-    /// Returns whether only the other host can have some messages. See [`Network::read_mail`] for `expects_snapshot`.
-    pub fn is_incomplete(&self, expects_snapshot: bool) -> bool {
-        self.has_gap || expects_snapshot && self.position.snapshot_version == 0
+    /// Returns whether only the other host can have some messages, if this one must have `min_snapshot_version`.
+    pub fn is_incomplete(&self, min_snapshot_version: u64) -> bool {
+        self.has_gap || self.position.snapshot_version < min_snapshot_version
     }
 }
 
@@ -58,7 +60,7 @@ impl Network {
         position: MailboxPosition,
         wait_time: Duration,
     ) -> Result<Page> {
-        let (host, mut mail) = (session.get_host_name(), Mail::default());
+        let (host, mut mail, mut awaited_host) = (session.get_host_name(), Mail::default(), None);
         let inbox = session.read_messages(position.cursor, wait_time).await?;
         // This copy may have stored a snapshot during the wait.
         let mut snapshot_version =
@@ -67,7 +69,10 @@ impl Network {
             && let Some(snapshot) = session.read_snapshot().await?.filter(|found| found.version > snapshot_version)
         {
             (snapshot_version, mail.has_other_copy) = (snapshot.version, true);
-            mail.inputs.push(Input::MergeSnapshot(snapshot.content.to_vec()));
+            mail.inputs.push(decode(&snapshot.content).map_or(Input::RecordGap, |content: SnapshotContent| {
+                awaited_host = content.awaited_host;
+                Input::MergeSnapshot(content.account)
+            }));
         }
         // The cursor of a mailbox that has had no message yet shows no loss, but the version of its snapshot does.
         let is_continued =
@@ -82,7 +87,7 @@ impl Network {
         mail.has_more = self.state.page_runs.lock().continue_run(host, &mail.inputs, inbox.has_more);
         let position = MailboxPosition { cursor: inbox.cursor, snapshot_version };
         mail.progress.mailboxes.push((host.to_owned(), position));
-        Ok(Page { host: host.to_owned(), mail, position, has_gap })
+        Ok(Page { host: host.to_owned(), mail, position, has_gap, awaited_host })
     }
 
     fn convert_notice(&self, notice: Notice) -> Option<Input> {

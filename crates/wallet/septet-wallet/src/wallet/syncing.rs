@@ -151,9 +151,10 @@ impl Wallet {
         let network = self.engine.network.clone();
         let start = move |store: &Store| {
             let account = store.account.as_ref().filter(|_| store.state.is_snapshot_outdated);
-            let snapshot =
-                account.and_then(|account| account.create_snapshot(septet_wallet_network::MAX_SNAPSHOT_BYTES));
-            Ok(snapshot.map(|snapshot| (store.state.feed_end, network.store_snapshot(snapshot))))
+            Ok(account.and_then(|account| {
+                let snapshot = account.create_snapshot(septet_wallet_network::MAX_SNAPSHOT_BYTES)?;
+                Some((store.state.feed_end, network.store_snapshot(snapshot, account.get_balance().may_lack_payments)))
+            }))
         };
         let Some((feed_end, upload)) = self.engine.read_store(start).await? else { return Ok(()) };
         upload.await?;
@@ -202,7 +203,8 @@ impl Wallet {
             self.engine.report_progress("Scanning the outputs", start, note_count.max(start));
             let apply = |draft: &mut Draft<'_>, (deliveries, next_position): (Vec<_>, Option<u64>)| {
                 draft.store.state.scan_position = next_position;
-                draft.store.state.is_snapshot_outdated |= !deliveries.is_empty();
+                // The end of a scan also ends the warning that the last snapshot passes on.
+                draft.store.state.is_snapshot_outdated |= !deliveries.is_empty() || next_position.is_none();
                 draft.inputs.extend(deliveries.into_iter().map(|delivery| Input::Receive(Box::new(delivery))));
                 draft.inputs.extend(next_position.is_none().then_some(Input::RecordFullScan));
                 Ok(())
