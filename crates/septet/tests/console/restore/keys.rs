@@ -172,6 +172,7 @@ async fn takes_over_deposits_and_payouts_of_former_operator() {
     assert_eq!(maker.list_open_payouts(&PageQuery::default()).await.unwrap().total_count, 0);
     let error = maker.pay_out_withdrawal(&claim).await.unwrap_err();
     assert!(error.code == ErrorCode::AlreadyPaidOut && error.message.contains("former operator"), "{error}");
+    assert!(error.message.contains("complete-payout --finding"), "{error}");
     let payout = crate::payouts::settle_unsent_payout(&checker, &claim, None).await.unwrap();
     assert_eq!((payout.maker.as_str(), payout.settler.as_deref()), ("(former operator)", Some("checker-1")));
     assert_eq!(get_error_code(maker.pay_out_withdrawal(&claim).await), Some(ErrorCode::AlreadyPaidOut));
