@@ -104,10 +104,13 @@ impl Certificates {
         self.newest.lock().1.as_ref().is_some_and(|newest| newest.checkpoint.time_ms >= due_time_ms)
     }
 
-    /// Makes the newest certificate durable if it covers `checkpoint` and the durable one does not.
-    pub fn sync_if_covering(&self, checkpoint: &Checkpoint) -> Result<()> {
+    /// Makes the newest certificate durable if it covers `checkpoint` and the durable one does not. Returns whether it covers it.
+    pub fn sync_if_covering(&self, checkpoint: &Checkpoint) -> Result<bool> {
         let is_covered = self.get_newest().is_some_and(|newest| newest.checkpoint.height >= checkpoint.height);
-        if is_covered && self.get_durable_time_ms() < checkpoint.time_ms { self.sync_newest() } else { Ok(()) }
+        if is_covered && self.get_durable_time_ms() < checkpoint.time_ms {
+            self.sync_newest()?;
+        }
+        Ok(is_covered)
     }
 
     /// Makes the newest certificate durable.

@@ -28,6 +28,7 @@ mod reader;
 mod record_array;
 mod recovery;
 mod rollback;
+mod rollback_point;
 mod segmented_file;
 mod shards;
 mod snapshot;

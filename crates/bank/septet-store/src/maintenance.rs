@@ -7,6 +7,7 @@ use crate::{
     manifest::Snapshot,
     segmented_file::SegmentedFile,
     shards::balance_shards,
+    store::Finality,
     tables::Tables,
 };
 use itertools::Itertools as _;
@@ -69,7 +70,7 @@ impl Maintenance {
 
     /// Returns once the last sealed snapshot is written, whether or not its block is certified.
     pub fn finish_snapshot(&mut self) -> Result<()> {
-        self.start_snapshot_up_to(Height(u64::MAX));
+        self.start_snapshot_up_to(Height(u64::MAX), Finality::Uncertified);
         join_thread(&mut self.snapshot_thread);
         self.shared.tables.check_failure()
     }
@@ -87,9 +88,9 @@ impl Maintenance {
     }
 
     /// Starts to write the pending snapshot, unless its block is above `max_height`.
-    pub fn start_snapshot_up_to(&mut self, max_height: Height) {
+    pub fn start_snapshot_up_to(&mut self, max_height: Height, finality: Finality) {
         if let Some(snapshot) = self.pending_snapshot.take_if(|pending| pending.get_checkpoint().height <= max_height) {
-            self.snapshot_thread = self.start_task(|shared| shared.write_snapshot(snapshot));
+            self.snapshot_thread = self.start_task(move |shared| shared.write_snapshot(snapshot, finality));
         }
     }
 
@@ -110,8 +111,9 @@ impl Maintenance {
 
     /// Syncs the arrays as they grow, so that a snapshot finds little to sync, and the newest certificate when it is due.
     pub fn start_writeback_if_needed(&mut self) {
-        let is_due =
-            self.shared.list_writeback_files().next().is_some() || self.shared.tables.certificates.needs_sync();
+        let is_due = self.shared.list_writeback_files().next().is_some()
+            || self.shared.tables.certificates.needs_sync()
+            || self.shared.tables.has_obsolete_rollback_point();
         if is_due && !is_running(&self.writeback_thread) {
             join_thread(&mut self.writeback_thread);
             self.writeback_thread = self.start_task(SharedState::write_back);
@@ -181,16 +183,18 @@ impl SharedState {
 
     fn write_back(&self) -> Result<()> {
         self.sync_arrays(self.list_writeback_files())?;
+        if self.tables.has_obsolete_rollback_point() {
+            self.tables.release_rollback_point()?;
+        }
         if self.tables.certificates.needs_sync() { self.tables.certificates.sync_newest() } else { Ok(()) }
     }
 
-    fn write_snapshot(&self, snapshot: Snapshot) -> Result<()> {
+    fn write_snapshot(&self, snapshot: Snapshot, finality: Finality) -> Result<()> {
         let write_overlay = |index| Ok((index, Index::write_sealed_overlay(index)?));
         let changes = self.list_indexes().into_iter().map(write_overlay).collect::<Result<_>>()?;
         self.tables.sync_log()?;
         self.sync_arrays(self.tables.list_array_files())?;
-        self.tables.certificates.sync_if_covering(snapshot.get_checkpoint())?;
-        self.tables.commit_changes(Some(snapshot), changes)
+        self.tables.commit_snapshot(snapshot, changes, finality)
     }
 
     fn run_shard_passes(&self) -> Result<()> {

@@ -29,7 +29,7 @@ impl Store {
             (blocks, offset) = next_batch?;
             // A migration replays the whole log, whose keys do not fit the overlays. Later blocks may not be synced.
             if !blocks.is_empty() && self.get_checkpoint().height <= get_certified_height() {
-                self.start_maintenance(Finality::Proven)?;
+                self.start_maintenance(Finality::Fixed)?;
             }
         }
 

@@ -1,7 +1,13 @@
 //! Certifies or removes the uncertified blocks at the end of a store, so that an all-bank restart can continue.
 
-use crate::{Store, StoreError, error::Result};
+use crate::{
+    Store, StoreError,
+    error::Result,
+    manifest::{Manifest, Snapshot},
+    tables::Tables,
+};
 use septet_ledger::{CertifiedCheckpoint, Height};
+use std::sync::atomic::Ordering;
 
 impl Store {
     /// Makes the verified `certified` durable, unless a higher certificate is. Fails unless the store has its checkpoint.
@@ -27,19 +33,52 @@ impl Store {
         let (tables, reader, options, last) =
             (self.tables.clone(), self.get_reader(), self.options, self.get_checkpoint());
         drop(self);
+        tables.check_failure()?;
         let certified_height = reader.get_certified().map_or(Height::ZERO, |certified| certified.checkpoint.height);
-        let min_height = tables.get_snapshot().get_checkpoint().height.max(certified_height);
-        if height < min_height || reader.has_gap() {
+        let snapshot_height = tables.get_snapshot_checkpoint().height;
+        let rollback_point = if height < snapshot_height { find_rollback_point(&tables)? } else { None };
+        let fixed_height = rollback_point.as_ref().map_or(snapshot_height, |point| point.get_checkpoint().height);
+        let min_height = fixed_height.max(certified_height);
+        if height < min_height {
             return Err(StoreError::InvalidInput(format!(
-                "cannot discard the uncertified blocks above height {height}, because the store lacks history or is fixed up to height {min_height}; restore another copy of it, or delete it if another bank has that height"
+                "cannot discard the blocks above height {height}, because the store is fixed up to height {min_height}; restore another copy of it, or delete it if another bank has that height"
+            )));
+        }
+        // A backfill would continue in the replaced tables, so none may start from here on.
+        if tables.has_backfill.swap(true, Ordering::AcqRel) {
+            return Err(StoreError::InvalidInput(format!(
+                "cannot discard the blocks above height {height} while the store downloads its history; stop the validator and run `septet recovery discard`"
             )));
         }
         let record = tables.blocks.read_record(height.0)?;
         let sequences = record.checkpoint.entry_count..last.entry_count;
         tracing::warn!(%height, last_height = %last.height, ?sequences, "discarding uncertified blocks");
         tables.snapshots.take_candidate(last.height);
+        rollback_point.map_or(Ok(()), |point| write_earlier_manifest(&tables, point))?;
         tables.log.file.truncate(record.log_range.end)?;
         reader.lower_synced_height(height);
         Self::reopen_tables(&tables, reader, options)
     }
+}
+
+/// Returns the rollback point, unless an install has uploaded later keys, or the file is older than the rest of a copied store.
+fn find_rollback_point(tables: &Tables) -> Result<Option<Snapshot>> {
+    Ok(tables.read_rollback_point()?.filter(|point| {
+        let checkpoint = point.get_checkpoint();
+        tables.archive.get_height() <= checkpoint.height
+            && !tables.keys.shards.get_map().is_ahead_of(tables.count_key_values(checkpoint.entry_count))
+    }))
+}
+
+/// Returns the manifest to `snapshot`. The log keeps its blocks, so after a crash the store replays all of them.
+fn write_earlier_manifest(tables: &Tables, snapshot: Snapshot) -> Result<()> {
+    let checkpoint = snapshot.get_checkpoint();
+    let mut manifest = Manifest {
+        key_runs: tables.keys.write_runs_below(tables.count_key_values(checkpoint.entry_count))?,
+        tag_runs: tables.tags.write_runs_below(checkpoint.note_count)?,
+        shard_map: tables.keys.shards.get_map().as_ref().clone(),
+        snapshot_chunks: None,
+        snapshot,
+    };
+    manifest.write_file(&tables.directory)
 }

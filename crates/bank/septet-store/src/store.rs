@@ -106,13 +106,15 @@ pub(crate) enum BlockSource {
     Log,
 }
 
-/// Whether an all-bank restart may have to discard the blocks of a write. A store cannot roll back below its snapshot.
+/// Whether an all-bank restart may have to discard the blocks of a write.
 #[derive(Clone, Copy)]
 pub(crate) enum Finality {
     /// The blocks may never get a certificate, so a snapshot of them waits for one.
     Uncertified,
+    /// A later certificate has proven the blocks, and a restart can lose it. A snapshot of them does not wait.
+    Transferred,
     /// The blocks are certified, or no restart uses this store.
-    Proven,
+    Fixed,
 }
 
 /// Keeps the ledger. Every call blocks, and every [`StoreError`] but [`StoreError::ShardUnavailable`] is permanent.
@@ -192,7 +194,7 @@ impl Store {
 
     /// Prepares, commits and syncs consecutive `blocks`, which [`Self::discard_blocks_above`] may be unable to remove.
     pub fn execute_blocks(&mut self, blocks: Vec<Block>) -> Result<Vec<ExecutedBlock>> {
-        self.run_write(Finality::Proven, |store| {
+        self.run_write(Finality::Fixed, |store| {
             let mut preparer = store.create_preparer();
             let blocks: Vec<_> =
                 blocks.into_iter().map(|block| preparer.prepare_block(block)).collect::<Result<_>>()?;
@@ -211,7 +213,7 @@ impl Store {
     pub fn import_chunk(&mut self, chunk: BlockChunk) -> Result<TransferProgress, ImportError> {
         chunk.verify(&self.tables.committees.get_current(), self.get_state())?;
         let target_height = chunk.certified_checkpoint.checkpoint.height;
-        self.run_write(Finality::Proven, |store| {
+        self.run_write(Finality::Transferred, |store| {
             let result = match store.apply_recorded_blocks(chunk.blocks, BlockSource::Network) {
                 // The blocks before the failed lookup stay, and the next chunk follows them.
                 result @ (Ok(_) | Err(StoreError::ShardUnavailable { .. })) => result,
@@ -317,12 +319,13 @@ impl Store {
         if self.get_replay_cost() >= self.next_snapshot_cost + postponement {
             self.seal_snapshot()?;
         }
-        self.maintenance.start_snapshot_up_to(match finality {
+        let max_height = match finality {
             Finality::Uncertified => {
                 self.reader.get_certified().map_or(Height::ZERO, |newest| newest.checkpoint.height)
             }
-            Finality::Proven => self.get_checkpoint().height,
-        });
+            Finality::Transferred | Finality::Fixed => self.get_checkpoint().height,
+        };
+        self.maintenance.start_snapshot_up_to(max_height, finality);
         self.maintenance.start_compaction_if_needed();
         self.maintenance.start_writeback_if_needed();
         self.maintenance.start_shard_balancer_if_needed();

@@ -13,6 +13,7 @@ use crate::{
     index::{Index, IndexEntry, KeyKind, RunChange},
     manifest::{Manifest, Snapshot},
     record_array::Record,
+    rollback_point::RollbackPoint,
     segmented_file::Mask,
     shards::ShardClient,
     snapshot::{Catalog, InstallRecord, open_manifest},
@@ -88,6 +89,7 @@ pub(crate) struct Tables {
     pub tags: Index,
     pub archive: Arc<Archive>,
     pub certificates: Certificates,
+    pub rollback_point: RollbackPoint,
     pub committees: Arc<Committees>,
     pub snapshots: Arc<Catalog>,
     /// The last block of the [`Gap`], until it is filled.
@@ -156,8 +158,10 @@ impl Tables {
         let is_adopting =
             |gap: &Gap| gap.find_prefix_end().is_some() && archive.get_height() > gap.start.get_checkpoint().height;
         archive.is_adopting.store(gap.as_ref().is_some_and(is_adopting), Ordering::Relaxed);
+        let gap_end_height = gap.as_ref().map(|gap| gap.end.checkpoint.height);
         Ok(Self {
             archive,
+            rollback_point: RollbackPoint::open(&directory, checkpoint.height, gap_end_height)?,
             has_backfill: false.into(),
             saved_prefix_end: Mutex::new(gap.as_ref().and_then(Gap::find_prefix_end)),
             keys: open_index("keys", KeyKind::Unique, &manifest.key_runs)?.with_shards(ShardClient::new(
@@ -169,7 +173,7 @@ impl Tables {
             committees: Arc::new(Committees::open(&directory, &genesis)?),
             snapshots: Arc::new(Catalog::open(&directory)?),
             prefix_proof: Mutex::new(gap.as_ref().and_then(|gap| gap.read_proof(&directory))),
-            gap_end_height: Mutex::new(gap.map(|gap| gap.end.checkpoint.height)),
+            gap_end_height: Mutex::new(gap_end_height),
             manifest: Mutex::new(manifest),
             log_sync_lock: Mutex::default(),
             first_failure: OnceLock::new(),
@@ -189,6 +193,11 @@ impl Tables {
     /// Returns the snapshot in the manifest.
     pub fn get_snapshot(&self) -> Snapshot {
         self.manifest.lock().snapshot.clone()
+    }
+
+    /// Returns the checkpoint of the snapshot in the manifest.
+    pub fn get_snapshot_checkpoint(&self) -> Checkpoint {
+        *self.manifest.lock().snapshot.get_checkpoint()
     }
 
     /// Applies `changes`, writes the manifest with them and with a new `snapshot`, and removes the replaced runs.
@@ -221,7 +230,7 @@ impl Tables {
 
     /// Returns the result of [`Self::count_key_values`] for the snapshot in the manifest.
     pub fn count_snapshot_values(&self) -> u64 {
-        self.count_key_values(self.manifest.lock().snapshot.get_checkpoint().entry_count)
+        self.count_key_values(self.get_snapshot_checkpoint().entry_count)
     }
 
     /// Fails if the shards have keys after the first `entry_count` entries, which only their install may continue from.

@@ -32,7 +32,7 @@ pub(super) struct VerifiedSegment {
 pub(super) fn find_stable_checkpoint(tables: &Tables) -> Option<Checkpoint> {
     let certified = tables.certificates.get_newest()?;
     let prefix_end = *tables.saved_prefix_end.lock();
-    let saved = prefix_end.unwrap_or_else(|| *tables.get_snapshot().get_checkpoint());
+    let saved = prefix_end.unwrap_or_else(|| tables.get_fixed_checkpoint());
     Some(std::cmp::min_by_key(certified.checkpoint, saved, |checkpoint| checkpoint.height))
 }
 

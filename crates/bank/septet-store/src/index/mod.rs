@@ -19,6 +19,7 @@ mod run_writer;
 mod sharding;
 #[cfg(test)]
 mod tests;
+mod truncation;
 
 pub(crate) use compaction::{ALL_LEVELS, LARGE_LEVELS, SMALL_LEVELS};
 pub(crate) use import::RunImport;

@@ -60,8 +60,8 @@ pub(crate) fn balance_shards(tables: &Tables, is_cancelled: &AtomicBool) -> Resu
         report.incomplete_shard_count = if tables.keys.shards.get_map().is_sharded() { SHARD_COUNT } else { 0 };
     } else {
         let uploader = Uploader { index: &tables.keys, link, is_cancelled };
-        // A rollback never goes below the manifest's snapshot.
-        distribute_keys(tables, &uploader, [tables.count_snapshot_values(); SHARD_COUNT], &mut report)?;
+        let value_count = tables.count_key_values(tables.get_fixed_checkpoint().entry_count);
+        distribute_keys(tables, &uploader, [value_count; SHARD_COUNT], &mut report)?;
     }
     if !is_cancelled.load(Ordering::Relaxed) {
         report.sharded_key_count = count_keys(&tables.keys.shards.get_map());

@@ -19,6 +19,7 @@ mod preparer;
 mod queries;
 mod recovery;
 mod restarts;
+mod rollback;
 mod rule_version_3;
 mod rule_versions;
 mod serial;

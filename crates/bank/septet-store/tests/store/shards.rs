@@ -19,13 +19,13 @@ fn list_names(count: usize) -> Vec<String> {
     (0..count).map(|number| format!("machine-{number}")).collect()
 }
 
-fn create_shards(machine_count: usize) -> Arc<MemoryShards> {
+pub fn create_shards(machine_count: usize) -> Arc<MemoryShards> {
     let shards = MemoryShards::default();
     shards.set_machines(list_names(machine_count));
     shards.into()
 }
 
-fn open_bank(disk: MemoryDisk, shards: &Arc<MemoryShards>) -> TestBank {
+pub fn open_bank(disk: MemoryDisk, shards: &Arc<MemoryShards>) -> TestBank {
     let linked_disk = attach_shard_link(Arc::new(disk.clone()), shards.clone());
     TestBank::open_through(linked_disk, disk, &create_genesis(None)).unwrap()
 }
