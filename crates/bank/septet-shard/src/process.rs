@@ -3,7 +3,7 @@
 use crate::protocol::{LinkKeys, ShardProtocol};
 use anyhow::Result;
 use septet_link::{Environment, count_runtime_threads, run_blocking, run_process, serve};
-use septet_store::{LocalDisk, ShardStore, StoreError};
+use septet_store::{LocalDisk, ShardRequest, ShardStore, StoreError, run_with_low_priority};
 use std::{
     net::SocketAddr,
     path::Path,
@@ -34,7 +34,9 @@ pub fn run_shard_machine(
     let keys = LinkKeys::read_file(key_path)?;
     let store = Arc::new(ShardStore::open_on(Arc::new(LocalDisk::open(&directory.join("index"))?), rand::random())?);
     let (failure_sender, failures) = mpsc::channel(1);
-    start_maintenance(&store, &failure_sender);
+    // The pool's threads inherit the priority of the thread that first uses it.
+    rayon::current_num_threads();
+    run_with_low_priority(|| start_maintenance(&store, &failure_sender));
     run_process(directory, count_runtime_threads(thread::available_parallelism()?.get()), |context| async move {
         start_server(&context, listen_address, keys, store.clone(), failure_sender).await?;
         report_start()?;
@@ -51,9 +53,12 @@ async fn start_server(
     failures: mpsc::Sender<StoreError>,
 ) -> Result<()> {
     let handler_context = context.child("handler");
-    let handle_request = move |_, request| {
+    let handle_request = move |_, request: ShardRequest| {
         let (store, failures) = (store.clone(), failures.clone());
-        let result = run_blocking(&handler_context, move || store.handle_request(request));
+        let result = run_blocking(&handler_context, move || match request.is_bulk_transfer() {
+            true => run_with_low_priority(|| store.handle_request(request)),
+            false => store.handle_request(request),
+        });
         async move {
             match result.await {
                 Ok(response) => response,

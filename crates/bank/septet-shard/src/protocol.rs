@@ -3,7 +3,7 @@
 use anyhow::Result;
 use septet_config::SecretStore;
 use septet_crypto::{SigningKey, hash_value};
-use septet_link::Protocol;
+use septet_link::{Priority, Protocol};
 use septet_store::{ShardRequest, ShardResponse};
 use std::path::Path;
 use zeroize::Zeroizing;
@@ -18,6 +18,10 @@ impl Protocol for ShardProtocol {
 
     type Request = ShardRequest;
     type Response = ShardResponse;
+
+    fn get_priority(request: &ShardRequest) -> Priority {
+        if request.is_bulk_transfer() { Priority::CatchUp } else { Priority::Urgent }
+    }
 }
 
 /// The keys of both ends. They derive from a secret that only one bank has, and so outlast changes of the committee.

@@ -24,6 +24,7 @@ mod maintenance;
 mod manifest;
 mod note_record;
 mod preparer;
+mod priority;
 mod reader;
 mod record_array;
 mod recovery;
@@ -46,6 +47,7 @@ pub use base::{BaseSource, build_base, link_base};
 pub use disk::{Disk, DiskFile, LocalDisk, MemoryDisk};
 pub use error::{ImportError, StoreError};
 pub use preparer::{PreparedBlock, Preparer};
+pub use priority::run_with_low_priority;
 pub use reader::{IndexCheck, KeyRepair, Reader};
 pub use shards::{
     MemoryShards, SHARD_COPY_COUNT, SHARD_COUNT, ShardFault, ShardLink, ShardReport, ShardRequest, ShardResponder,

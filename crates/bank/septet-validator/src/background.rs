@@ -1,11 +1,7 @@
 //! Runs the work of recovery and archiving so that it yields the CPU to payments.
 
-use std::{panic::resume_unwind, thread};
-
 use septet_link::{Environment, run_blocking};
-
-/// Under contention, the work gets about a tenth of the CPU time of another thread.
-const NICENESS_INCREMENT: i32 = 10;
+use septet_store::run_with_low_priority;
 
 /// Like [`run_blocking`], at a low priority that the threads which `work` starts inherit.
 pub(super) fn run_in_background<E: Environment, T: Send + 'static, F: FnOnce() -> T + Send + 'static>(
@@ -13,29 +9,4 @@ pub(super) fn run_in_background<E: Environment, T: Send + 'static, F: FnOnce() -
     work: F,
 ) -> impl Future<Output = T> + Send + use<E, T, F> {
     run_blocking(context, || run_with_low_priority(work))
-}
-
-/// Only a privileged thread can raise its priority again, so `work` gets a new one.
-pub(super) fn run_with_low_priority<T: Send>(work: impl FnOnce() -> T + Send) -> T {
-    let lower_priority_and_work = || {
-        if let Err(error) = rustix::process::nice(NICENESS_INCREMENT) {
-            tracing::debug!(%error, "cannot lower the priority of a background thread");
-        }
-        work()
-    };
-    thread::scope(|scope| scope.spawn(lower_priority_and_work).join()).unwrap_or_else(|panic| resume_unwind(panic))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn lowers_the_priority_of_the_work_alone() {
-        const MAX_NICENESS: i32 = 19;
-        let read_niceness = || rustix::process::getpriority_process(None).unwrap();
-        let initial = read_niceness();
-        assert_eq!(run_with_low_priority(read_niceness), MAX_NICENESS.min(initial + NICENESS_INCREMENT));
-        assert_eq!(read_niceness(), initial);
-    }
 }

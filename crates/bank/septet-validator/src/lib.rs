@@ -200,7 +200,7 @@ async fn open_components<E: Environment>(
         services: services.clone(),
         chain: orderer.get_finalized_chain(),
         head: head.clone(),
-        fetcher: Fetcher::new(context.child("fetcher"), &services.config),
+        fetcher: Fetcher::new(context.child("fetcher"), &services.config, certifier.get_reader().clone()),
         certifier: certifier.clone(),
         results: results.clone(),
     };

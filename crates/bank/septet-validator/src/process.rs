@@ -13,12 +13,14 @@ use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, Genesis, Height, Role};
 use septet_link::{Environment, TokioContext, count_runtime_threads, run_process, run_without_signals};
 use septet_messages::validator::{LogReport, RestartConsent, RestartEpoch, SignedRestart, View};
 use septet_shard::{NetworkShardLink, ShardSettings};
-use septet_store::{ArchiveOptions, Disk, LocalDisk, Store, StoreError, StoreOptions, attach_shard_link};
+use septet_store::{
+    ArchiveOptions, Disk, LocalDisk, Store, StoreError, StoreOptions, attach_shard_link, run_with_low_priority,
+};
 use tokio::sync::{mpsc, oneshot};
 
 use super::{
-    ArchiveSettings, Handover, Hooks, ValidatorConfig, archive::refill_after_disk_loss,
-    background::run_with_low_priority, faults::HaltError, log_identity::check_log_identity,
+    ArchiveSettings, Handover, Hooks, ValidatorConfig, archive::refill_after_disk_loss, faults::HaltError,
+    log_identity::check_log_identity,
 };
 
 /// Only blocks below the store's snapshot are archived, so small segments need frequent snapshots.

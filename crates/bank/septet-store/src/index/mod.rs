@@ -277,6 +277,16 @@ impl Index {
         removed.into_iter().map(|descriptor| descriptor.file_name).collect()
     }
 
+    /// Returns whether a lookup reads a page for every key.
+    pub fn has_unfiltered_run(&self) -> bool {
+        self.contents
+            .read()
+            .runs
+            .0
+            .last_key_value()
+            .is_some_and(|(partition, _)| partition.level > self.max_loaded_level)
+    }
+
     pub fn list_runs(&self) -> Vec<RunDescriptor> {
         self.contents.read().runs.iter().map(|run| run.descriptor.clone()).collect()
     }

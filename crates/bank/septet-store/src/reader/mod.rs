@@ -20,9 +20,10 @@ use crate::{
     tables::Tables,
 };
 use parking_lot::{Mutex, RwLock};
+use septet_crypto::Digest;
 use septet_ledger::{
-    CertifiedCheckpoint, ChainLink, Checkpoint, CommitteeChain, Height,
-    execution::LedgerState,
+    CertifiedCheckpoint, ChainLink, Checkpoint, CommitteeChain, Height, Operation,
+    execution::{LedgerState, PaymentProbe},
     view::{GetBlocks, GetCommitteeChanges, Query, QueryError, QueryResult, TypedQuery},
 };
 use std::{
@@ -145,6 +146,23 @@ impl Reader {
     /// The typed form of [`Self::answer`].
     pub fn run_query<Q: TypedQuery>(&self, query: Q) -> Result<Q::Output, QueryError> {
         Q::extract_output(self.answer(query.into())?)
+    }
+
+    /// Returns whether keys are on shard machines. It does not block.
+    pub fn has_shards(&self) -> bool {
+        self.get_tables().keys.shards.get_map().is_sharded()
+    }
+
+    /// Asks the shard machines for the keys of the payments in `operations`, so that their execution need not.
+    ///
+    /// Blocks execute one after another, so without this a round trip for each would limit their rate.
+    pub fn prefetch_keys(&self, operations: &[Operation]) {
+        let keys = operations
+            .iter()
+            .filter_map(Operation::to_proven_body)
+            .flat_map(|body| PaymentProbe::new(body, Digest::default()).keys);
+        // Execution repeats a lookup that fails, and handles its error.
+        _ = self.get_tables().keys.shards.prefetch_values(&Vec::from_iter(keys.map(|key| key.0)));
     }
 
     /// Returns the height of the last committed block.

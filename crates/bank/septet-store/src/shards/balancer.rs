@@ -10,6 +10,7 @@ use super::{
 use crate::{
     error::{Result, StoreError},
     index::RunImport,
+    priority::run_with_low_priority,
     tables::Tables,
 };
 use itertools::Itertools as _;
@@ -90,6 +91,7 @@ pub(super) fn distribute_keys(
         value_counts,
         statuses: fetch_statuses(uploader, &report.machines),
         assignment: assign_machines(&report.machines),
+        refill_locks: report.machines.iter().map(|machine| (machine.clone(), Mutex::default())).collect(),
         map: &old_map,
     };
     let outcomes = pass.update_shards(tables.keys.shards.is_parallel);
@@ -124,7 +126,7 @@ fn fetch_statuses(uploader: &Uploader, machines: &[String]) -> BTreeMap<String, 
             response => Err(response.into_refusal()),
         };
         if status.is_ok() {
-            uploader.index.shards.suspected_machines.lock().remove(machine);
+            uploader.index.shards.health.lock().record_response(machine);
         }
         (machine.clone(), status)
     };
@@ -137,6 +139,8 @@ struct Pass<'a> {
     value_counts: [u64; SHARD_COUNT],
     statuses: BTreeMap<String, Result<MachineStatus, Refusal>>,
     assignment: Vec<Vec<String>>,
+    /// A machine receives one missing copy at a time, so that a refill takes about one core and one disk write.
+    refill_locks: BTreeMap<String, Mutex<()>>,
 }
 
 impl Pass<'_> {
@@ -149,10 +153,13 @@ impl Pass<'_> {
                 outcomes.lock().insert(shard, outcome);
             }
         };
-        thread::scope(|scope| {
-            (1..THREAD_COUNT).filter(|_| is_parallel).for_each(|_| drop(scope.spawn(run_updates)));
+        if is_parallel {
+            run_with_low_priority(|| {
+                thread::scope(|scope| (0..THREAD_COUNT).for_each(|_| drop(scope.spawn(run_updates))))
+            });
+        } else {
             run_updates();
-        });
+        }
         outcomes.into_inner().into_values().collect()
     }
 
@@ -165,10 +172,13 @@ impl Pass<'_> {
         for machine in machines {
             let result = self.statuses[machine].as_ref().map_err(Refusal::clone).and_then(|status| {
                 let mut copy = status.copies[shard].unwrap_or_default();
+                let needs_refill = copy.is_damaged || copy.version != version;
+                let _guard = needs_refill.then(|| self.refill_locks[machine].lock());
                 self.uploader.update_copy(machine, shard, &mut copy, version).map(|()| copy)
             });
             match result {
                 Ok(copy) => {
+                    self.uploader.index.shards.health.lock().set_refusal(machine, shard, false);
                     copies.push((machine, copy));
                     placement.machines.extend((!placement.machines.contains(machine)).then(|| machine.clone()));
                 }

@@ -2,6 +2,7 @@
 
 use super::{
     ShardLink,
+    health::CopyHealth,
     link::start_call,
     map::{SHARD_COUNT, ShardMap, get_shard, get_shard_keys},
     messages::{EntryPage, MAX_ENTRY_COUNT, Request, Response, Selection, ShardRead},
@@ -12,16 +13,18 @@ use crate::{
 };
 use parking_lot::{Mutex, RwLock};
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, HashMap},
     ops::{Range, RangeInclusive},
     sync::{Arc, mpsc},
     time::Duration,
 };
 
 /// The other copy is asked too once a lookup has had no response for this time, and [`HEDGE_DELAY_PER_KEY`] for each key.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
+pub(super) const MIN_HEDGE_DELAY: Duration = Duration::from_millis(50);
 const HEDGE_DELAY_PER_KEY: Duration = Duration::from_micros(10);
 const RANGE_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// The prefetched answers are dropped at this number, which only the keys of abandoned blocks reach.
+const MAX_PREFETCHED_KEY_COUNT: usize = 1 << 19;
 
 #[derive(Default)]
 pub(crate) struct ShardClient {
@@ -31,8 +34,15 @@ pub(crate) struct ShardClient {
     /// The map changes only under this lock.
     pub(super) pass_lock: Mutex<()>,
     map: RwLock<Arc<ShardMap>>,
-    /// The machines that have failed or delayed a call since they last reported their status. They are asked last.
-    pub(super) suspected_machines: Mutex<BTreeSet<String>>,
+    pub(super) health: Mutex<CopyHealth>,
+    prefetched: Mutex<PrefetchedAnswers>,
+}
+
+/// The answers for the versions of `map` that no lookup has used yet.
+#[derive(Default)]
+struct PrefetchedAnswers {
+    map: Arc<ShardMap>,
+    answers: HashMap<Key, Option<u64>>,
 }
 
 impl ShardClient {
@@ -50,12 +60,38 @@ impl ShardClient {
     }
 
     /// Sets each `values[i]` that is `None` if the shards have `keys[i]` in the versions of `map`.
-    pub fn find_values(&self, map: &ShardMap, keys: &[Key], values: &mut [Option<u64>]) -> Result<()> {
-        for (keys, values) in keys.chunks(MAX_ENTRY_COUNT).zip(values.chunks_mut(MAX_ENTRY_COUNT)) {
-            let mut shard_keys = vec![Vec::new(); SHARD_COUNT];
-            for (&key, _) in keys.iter().zip(&*values).filter(|(_, value)| value.is_none()) {
-                shard_keys[get_shard(key)].push(key);
+    pub fn find_values(&self, map: &Arc<ShardMap>, keys: &[Key], values: &mut [Option<u64>]) -> Result<()> {
+        let mut missing_indexes = Vec::from_iter((0..keys.len()).filter(|&index| values[index].is_none()));
+        if let PrefetchedAnswers { map: prefetched_map, answers } = &mut *self.prefetched.lock()
+            && Arc::ptr_eq(prefetched_map, map)
+        {
+            missing_indexes.retain(|&index| answers.remove(&keys[index]).map(|value| values[index] = value).is_none());
+        }
+        let found = self.fetch_values(map, &Vec::from_iter(missing_indexes.iter().map(|&index| keys[index])))?;
+        missing_indexes.into_iter().for_each(|index| values[index] = found.get(&keys[index]).copied());
+        Ok(())
+    }
+
+    /// Asks the shards for `keys`, so that the next lookup of each needs no round trip unless the map has changed.
+    pub fn prefetch_values(&self, keys: &[Key]) -> Result<()> {
+        let map = self.get_map();
+        let found = self.fetch_values(&map, keys)?;
+        let PrefetchedAnswers { map: prefetched_map, answers } = &mut *self.prefetched.lock();
+        if Arc::ptr_eq(&map, &self.get_map()) {
+            if !Arc::ptr_eq(prefetched_map, &map) || answers.len() >= MAX_PREFETCHED_KEY_COUNT {
+                (*prefetched_map, *answers) = (map, HashMap::new());
             }
+            answers.extend(keys.iter().map(|key| (*key, found.get(key).copied())));
+        }
+        Ok(())
+    }
+
+    /// Returns those of `keys` that the shards have in the versions of `map`.
+    fn fetch_values(&self, map: &ShardMap, keys: &[Key]) -> Result<HashMap<Key, u64>> {
+        let mut found = HashMap::new();
+        for keys in keys.chunks(MAX_ENTRY_COUNT) {
+            let mut shard_keys = vec![Vec::new(); SHARD_COUNT];
+            keys.iter().for_each(|&key| shard_keys[get_shard(key)].push(key));
             let to_read = |(shard, keys): (usize, Vec<Key>)| {
                 let version = map.get_version(shard);
                 let is_needed = !keys.is_empty() && version.key_count > 0;
@@ -63,10 +99,9 @@ impl ShardClient {
             };
             let reads = Vec::from_iter(shard_keys.into_iter().enumerate().filter_map(to_read));
             let pages = self.read_shards(map, &reads, MIN_HEDGE_DELAY + HEDGE_DELAY_PER_KEY * keys.len() as u32)?;
-            let found: HashMap<Key, u64> = pages.into_iter().flat_map(|page| page.entries).collect();
-            keys.iter().zip(values).for_each(|(key, value)| *value = value.or(found.get(key).copied()));
+            found.extend(pages.into_iter().flat_map(|page| page.entries));
         }
-        Ok(())
+        Ok(found)
     }
 
     /// Returns the entries within `keys` and `values` that the versions of `map` cover, in ascending pages.
@@ -109,8 +144,7 @@ impl ShardClient {
             let mut new_calls = BTreeMap::<String, Vec<usize>>::new();
             for index in due_indexes.drain(..) {
                 let (shard, attempt) = (reads[index].shard, &mut attempts[index]);
-                if let Some(machine) = self.select_machine(&**link, map.get_machines(shard.into()), attempt, &new_calls)
-                {
+                if let Some(machine) = self.select_machine(&**link, map, shard.into(), attempt, &new_calls) {
                     attempt.machines.push(machine.clone());
                     new_calls.entry(machine).or_default().push(index);
                 } else if attempt.failures.len() == attempt.machines.len() {
@@ -125,14 +159,20 @@ impl ShardClient {
             match receiver.recv_timeout(hedge_delay) {
                 Ok((call_index, response)) => {
                     let (machine, indexes) = calls[call_index].take().expect("a call completes once");
-                    let results = match response {
-                        Response::Pages(results) if results.len() == indexes.len() => results,
-                        response => {
-                            self.suspected_machines.lock().insert(machine.clone());
-                            vec![Err(response.into_refusal()); indexes.len()]
-                        }
+                    let (results, has_responded) = match response {
+                        Response::Pages(results) if results.len() == indexes.len() => (results, true),
+                        response => (vec![Err(response.into_refusal()); indexes.len()], false),
                     };
+                    let mut health = self.health.lock();
+                    if has_responded {
+                        health.record_response(&machine)
+                    } else {
+                        health.record_delay(&machine)
+                    }
                     for (index, result) in indexes.into_iter().zip(results) {
+                        if has_responded {
+                            health.set_refusal(&machine, reads[index].shard.into(), result.is_err());
+                        }
                         match result {
                             Ok(page) => attempts[index].page = Some(page),
                             Err(refusal) => {
@@ -144,7 +184,7 @@ impl ShardClient {
                 }
                 Err(_) => {
                     metrics::counter!("septet_shard_hedged_reads_total").increment(1);
-                    self.suspected_machines.lock().extend(calls.iter().flatten().map(|(machine, _)| machine.clone()));
+                    calls.iter().flatten().for_each(|(machine, _)| self.health.lock().record_delay(machine));
                     due_indexes.extend(0..reads.len());
                 }
             }
@@ -155,20 +195,22 @@ impl ShardClient {
         }
     }
 
-    /// Returns the least busy of `holders` that was not asked. After them any machine is asked, because the map of a
-    /// restored store can be older than a move of the shard.
+    /// Returns the least busy holder of `shard` that was not asked. Once all have failed, any machine is asked, because
+    /// the map of a restored store can be older than a move of the shard.
     fn select_machine(
         &self,
         link: &dyn ShardLink,
-        holders: &[String],
+        map: &ShardMap,
+        shard: usize,
         attempt: &ReadAttempts,
         calls: &BTreeMap<String, Vec<usize>>,
     ) -> Option<String> {
         let is_new = |machine: &String| !attempt.machines.contains(machine);
-        let holder = holders.iter().filter(|machine| is_new(machine)).min_by_key(|&machine| {
-            (self.suspected_machines.lock().contains(machine), calls.get(machine).map_or(0, Vec::len))
+        let holder = map.get_machines(shard).iter().filter(|machine| is_new(machine)).min_by_key(|&machine| {
+            (self.health.lock().get_rank(machine, shard), calls.get(machine).map_or(0, Vec::len))
         });
-        holder.cloned().or_else(|| link.list_machines()?.into_iter().find(is_new))
+        let have_all_failed = attempt.failures.len() == attempt.machines.len();
+        holder.cloned().or_else(|| have_all_failed.then(|| link.list_machines())??.into_iter().find(is_new))
     }
 }
 

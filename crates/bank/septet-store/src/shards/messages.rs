@@ -96,6 +96,14 @@ impl ShardRequest {
         matches!(self.0, Request::Upload(_))
     }
 
+    /// Returns whether the request moves a range of keys. No block waits for it, so it should yield to lookups.
+    pub fn is_bulk_transfer(&self) -> bool {
+        match &self.0 {
+            Request::Read(reads) => reads.iter().any(|read| matches!(read.selection, Selection::Range { .. })),
+            request => matches!(request, Request::Upload(_)),
+        }
+    }
+
     /// Returns whether the request only asks for the machine's status, which takes no disk access.
     pub fn is_status(&self) -> bool {
         matches!(self.0, Request::GetStatus)

@@ -6,6 +6,7 @@
 mod balancer;
 mod client;
 mod copy;
+mod health;
 mod install;
 mod link;
 mod map;

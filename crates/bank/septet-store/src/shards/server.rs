@@ -21,8 +21,10 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
-/// A request with fewer keys stays on the calling thread.
-const MIN_PARALLEL_KEY_COUNT: usize = 64;
+/// A request that is expected to read fewer pages stays on the calling thread, since waking the pool costs more.
+const MIN_PARALLEL_PAGE_COUNT: usize = 64;
+/// The filters of a copy answer about this many keys in the time of one page read, false positives included.
+const FILTERED_KEYS_PER_PAGE: usize = 32;
 
 /// The copies of shards in one directory. Every call blocks, and every [`StoreError`] is permanent.
 pub struct ShardStore {
@@ -178,13 +180,20 @@ impl ShardStore {
             )));
         }
         metrics::counter!("septet_shard_reads_total").increment(reads.len() as u64);
-        let reads_per_task = if entry_count < MIN_PARALLEL_KEY_COUNT { SHARD_COUNT } else { 1 };
+        let has_unfiltered_run =
+            |read: &ShardRead| self.find_copy(read).is_some_and(|copy| copy.index.has_unfiltered_run());
+        // All shards have about the same size.
+        let keys_per_page = if reads.first().is_some_and(has_unfiltered_run) { 1 } else { FILTERED_KEYS_PER_PAGE };
+        let reads_per_task = if entry_count / keys_per_page < MIN_PARALLEL_PAGE_COUNT { SHARD_COUNT } else { 1 };
         Response::Pages(reads.par_iter().with_min_len(reads_per_task).map(|read| self.read_shard(read)).collect())
     }
 
+    fn find_copy(&self, read: &ShardRead) -> Option<Arc<ShardCopy>> {
+        self.slots.get(usize::from(read.shard)).and_then(ShardSlot::get_copy)
+    }
+
     fn read_shard(&self, read: &ShardRead) -> Result<EntryPage, Refusal> {
-        let copy = self.slots.get(usize::from(read.shard)).and_then(ShardSlot::get_copy);
-        let copy = copy.ok_or(Refusal::Behind { actual: 0, expected: read.version.value_count })?;
+        let copy = self.find_copy(read).ok_or(Refusal::Behind { actual: 0, expected: read.version.value_count })?;
         copy.read_entries(read.version, &read.selection)
     }
 

@@ -1,6 +1,6 @@
 //! The sharded index against a map in memory. `tests/store/shards.rs` has the tests with a ledger.
 
-use super::{map::assign_machines, *};
+use super::{client::MIN_HEDGE_DELAY, map::assign_machines, messages::Request, *};
 use crate::{
     Disk, MemoryDisk, StoreError, StoreOptions,
     disk::Directory,
@@ -10,7 +10,7 @@ use crate::{
 use rand::{RngExt as _, SeedableRng as _, seq::IndexedRandom as _};
 use rand_chacha::ChaCha8Rng;
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io,
     sync::{
         Arc,
@@ -265,6 +265,156 @@ fn counts_two_addresses_of_one_machine_once_and_waits_once_for_a_silent_machine(
     link.is_silent.store(true, Ordering::Relaxed);
     (0..3).for_each(|_| index.check_reads().unwrap());
     assert_eq!(link.open_calls.lock().len(), 1);
+}
+
+/// Records the requests to each machine, and holds back the lookups of some.
+#[derive(Default)]
+struct RecordingLink {
+    shards: Arc<MemoryShards>,
+    lookup_machines: parking_lot::Mutex<Vec<String>>,
+    silent_machines: parking_lot::Mutex<Vec<String>>,
+    open_calls: parking_lot::Mutex<Vec<(String, ShardRequest, ShardResponder)>>,
+    /// The shards with an incomplete upload, and their highest number.
+    open_uploads: parking_lot::Mutex<(BTreeSet<u8>, usize)>,
+    upload_niceness: parking_lot::Mutex<BTreeSet<i32>>,
+}
+
+impl RecordingLink {
+    fn create_index(machine_count: usize, key_count: usize, zero_bit_count: u32) -> (Arc<Self>, TestIndex) {
+        let link = Arc::new(Self::default());
+        link.shards.set_machines(list_names(0..machine_count));
+        let mut index = TestIndex::with_link(1, link.shards.clone(), link.clone());
+        index.add_keys(key_count, zero_bit_count);
+        index.complete_shards();
+        (link, index)
+    }
+
+    fn take_lookup_machines(&self) -> Vec<String> {
+        std::mem::take(&mut self.lookup_machines.lock())
+    }
+
+    /// Lets `machine` answer its open calls and later ones.
+    fn resume_machine(&self, machine: &str) {
+        let mut open_calls = self.open_calls.lock();
+        self.silent_machines.lock().retain(|silent| silent != machine);
+        for (_, request, responder) in open_calls.extract_if(.., |call| call.0 == machine) {
+            self.shards.send_request(machine, request, responder);
+        }
+    }
+}
+
+impl ShardLink for RecordingLink {
+    fn list_machines(&self) -> Option<Vec<String>> {
+        self.shards.list_machines()
+    }
+
+    fn send_request(&self, machine: &str, request: ShardRequest, responder: ShardResponder) {
+        match &request.0 {
+            Request::Read(_) if !request.is_bulk_transfer() => {
+                let mut open_calls = self.open_calls.lock();
+                self.lookup_machines.lock().push(machine.into());
+                if self.silent_machines.lock().iter().any(|silent| silent == machine) {
+                    return open_calls.push((machine.into(), request, responder));
+                }
+            }
+            Request::Upload(part) => {
+                self.upload_niceness.lock().insert(read_niceness());
+                let (shards, max_count) = &mut *self.open_uploads.lock();
+                shards.insert(part.shard);
+                *max_count = shards.len().max(*max_count);
+                shards.retain(|&shard| shard != part.shard || !part.is_last);
+            }
+            _ => {}
+        }
+        self.shards.send_request(machine, request, responder);
+    }
+
+    fn record_report(&self, report: ShardReport) {
+        self.shards.record_report(report);
+    }
+}
+
+fn read_niceness() -> i32 {
+    rustix::process::getpriority_process(None).unwrap()
+}
+
+impl TestIndex {
+    #[track_caller]
+    fn check_lookups(&self, keys: &[Key]) {
+        let expected_values = keys.iter().map(|key| self.expected.get(key).copied());
+        assert!(self.tables.keys.find_values(keys).unwrap().into_iter().eq(expected_values));
+    }
+
+    fn list_keys(&self) -> Vec<Key> {
+        self.expected.keys().copied().collect()
+    }
+}
+
+#[test]
+fn asks_an_erased_machine_no_more_until_it_is_refilled() {
+    let (link, index) = RecordingLink::create_index(2, 1_000, 0);
+    index.shards.replace_disk("machine-0", MemoryDisk::default());
+    // Each lookup meets at least one further copy of the erased machine.
+    (0..SHARD_COUNT).for_each(|_| index.check_lookups(&index.list_keys()));
+    link.take_lookup_machines();
+    index.check_lookups(&index.list_keys());
+    assert_eq!(link.take_lookup_machines(), ["machine-1"]);
+    index.complete_shards();
+    index.check_lookups(&index.list_keys());
+    assert_eq!(link.take_lookup_machines(), list_names(0..2));
+}
+
+#[test]
+fn asks_only_the_holders_of_a_late_shard_and_then_prefers_the_one_that_responded() {
+    let (link, index) = RecordingLink::create_index(4, 10, 6);
+    let holders = index.tables.keys.shards.get_map().get_machines(0).to_vec();
+    *link.silent_machines.lock() = holders.clone();
+    std::thread::scope(|scope| {
+        scope.spawn(|| index.check_lookups(&index.list_keys()));
+        while link.open_calls.lock().len() < 2 {
+            std::thread::sleep(MIN_HEDGE_DELAY);
+        }
+        // A slow reader can only miss a further timeout, which makes the test weaker.
+        std::thread::sleep(4 * MIN_HEDGE_DELAY);
+        link.resume_machine(&holders[1]);
+    });
+    assert_eq!(link.take_lookup_machines(), holders);
+    index.check_lookups(&index.list_keys());
+    assert_eq!(link.take_lookup_machines(), holders[1..]);
+}
+
+#[test]
+fn refills_one_copy_of_a_machine_at_a_time_at_a_low_priority() {
+    // Two shards have two parts each.
+    let (link, mut index) = RecordingLink::create_index(2, 140_000, 5);
+    index.tables.keys.shards.is_parallel = true;
+    index.shards.replace_disk("machine-0", MemoryDisk::default());
+    (*link.open_uploads.lock(), *link.upload_niceness.lock()) = Default::default();
+    index.complete_shards();
+    assert_eq!(link.open_uploads.lock().1, 1);
+    assert_eq!(*link.upload_niceness.lock(), [crate::run_with_low_priority(read_niceness)].into());
+    index.shards.set_fault("machine-1", Some(ShardFault::Stopped));
+    index.check_reads().unwrap();
+}
+
+#[test]
+fn uses_a_prefetched_answer_once_and_only_for_its_versions() {
+    let (link, mut index) = RecordingLink::create_index(2, 1_000, 0);
+    let mut rng = index.rng.clone();
+    let later_keys = Vec::from_iter((0..500).map(|_| rng.random::<Key>()));
+    let keys = [index.list_keys(), later_keys.clone()].concat();
+    index.tables.keys.shards.prefetch_values(&keys).unwrap();
+    for expected_count in [2, 0, 2] {
+        assert_eq!(link.take_lookup_machines().len(), expected_count);
+        index.check_lookups(&keys);
+    }
+
+    // The shards lack these keys at the prefetch, and the validator lacks them at the lookup.
+    index.tables.keys.shards.prefetch_values(&later_keys).unwrap();
+    index.add_keys(500, 0);
+    assert!(later_keys.iter().all(|key| index.expected.contains_key(key)));
+    index.complete_shards();
+    index.check_lookups(&later_keys);
 }
 
 #[test]

@@ -59,6 +59,20 @@ fn assert_equal_ledgers(bank: &TestBank, reference: &TestBank) {
 }
 
 #[test]
+fn prepares_prefetched_blocks_without_a_call_to_the_shards() {
+    let ((blocks, mut reference), shards) = (create_history(), create_shards(2));
+    let mut bank = create_bank(&shards);
+    execute_blocks(&mut bank, &blocks).unwrap();
+    commit_empty_blocks(&mut [&mut bank, &mut reference]);
+    let payment_lists = [0..30, 1_000..1_030].map(|indexes| reference.create_payments(indexes));
+    payment_lists.iter().for_each(|payments| bank.store.get_reader().prefetch_keys(payments));
+    list_names(2).iter().for_each(|machine| shards.set_fault(machine, Some(ShardFault::Stopped)));
+    for payments in payment_lists {
+        assert_eq!(bank.commit_block(1, payments.clone()), reference.commit_block(1, payments));
+    }
+}
+
+#[test]
 fn gives_equal_outcomes_and_snapshots_with_any_number_of_machines_and_after_the_move_back() {
     let (blocks, mut reference) = create_history();
     let shard_sets = [2, 3, 8].map(create_shards);

@@ -1,4 +1,4 @@
-//! Downloads the operations of blocks from this bank's workers.
+//! Downloads the operations of blocks from this bank's workers, and prefetches their keys from its shard machines.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -11,6 +11,7 @@ use septet_ledger::{
 };
 use septet_link::{Environment, run_blocking, run_with_timeout};
 use septet_messages::worker::{WorkerPool, select_worker_index};
+use septet_store::Reader;
 use tokio::sync::oneshot;
 
 use crate::{ValidatorConfig, ordering::HashedBlock};
@@ -44,28 +45,41 @@ impl OperationFetch {
 pub struct Fetcher<E> {
     context: E,
     workers: WorkerPool,
+    reader: Reader,
 }
 
 impl<E: Environment> Fetcher<E> {
-    pub fn new(context: E, config: &ValidatorConfig) -> Self {
-        Self { workers: config.connect_workers(&context), context }
+    pub fn new(context: E, config: &ValidatorConfig, reader: Reader) -> Self {
+        Self { workers: config.connect_workers(&context), reader, context }
     }
 
     pub(super) fn start_fetch(&self, block: &Arc<HashedBlock>) -> OperationFetch {
         let (sender, operations) = oneshot::channel();
-        let workers = self.workers.clone();
+        let (workers, reader) = (self.workers.clone(), self.reader.clone());
         let block = block.clone();
         let task = self.context.child("fetch").spawn(|context| async move {
             let mut fetch = pin!(fetch_operations(&context, &workers, &block));
             loop {
                 match run_with_timeout(&context, STALL_LOG_INTERVAL, &mut fetch).await {
-                    Some(operations) => return drop(sender.send(operations)),
+                    Some(operations) => return drop(sender.send(prefetch_keys(&context, reader, operations).await)),
                     None => tracing::warn!(height = %block.height, "execution waits for a batch that no running worker supplies"),
                 }
             }
         });
         OperationFetch { operations, _task: task.abort_on_drop() }
     }
+}
+
+/// Returns `operations`. The lookups of all pending blocks overlap, so a slow shard delays each block only once.
+async fn prefetch_keys(context: &impl Environment, reader: Reader, operations: Vec<Operation>) -> Vec<Operation> {
+    if operations.is_empty() || !reader.has_shards() {
+        return operations;
+    }
+    let prefetch = move || {
+        reader.prefetch_keys(&operations);
+        operations
+    };
+    run_blocking(context, prefetch).await
 }
 
 /// Batches that one worker holds, and one call fetches.
