@@ -86,6 +86,10 @@ In three runs on Zen 3, the wiped bank was not ready 39 s after its start. We su
 The likely cause is the install. 1.1 billion keys cost 290 core-seconds at niceness 10, on cores that the banks and the generator mostly use. That took 29 to 35 s on the faster machine with IFMA, and the validator's `/ready` then also
 waits for the backfill of 800,000 payments. The run was not repeated, so this is a calculation and nothing was changed for it.
 
+The two figures also measure different things. The benchmark polls `/ready`. At `6a40377`, which took 29 to 35 s, that meant "has caught up and votes". Since `1ffea51a` it also means "has its whole history", so that
+no operator replaces another disk too early. The benchmark waits for the validator first, and so reports nothing for a bank that already settles payments. With the install and the 31 s that
+[a backfill took on separate machines](main-job.md#on-separate-machines), 39 s cannot suffice.
+
 ## The time to rebuild a bank
 
 The [operator's table](../docs/operator-guide.md#time-to-rebuild-a-bank) is calculated from the formats' sizes, and from an install's measured cost of 0.23 us per key at the receiver.
