@@ -18,7 +18,7 @@ const SEGMENT_SIZES: RangeInclusive<u64> = 4 << 10..=256 << 20;
 pub struct ArchiveConfig {
     /// How long a block stays on the validator's disk.
     pub retention_seconds: u64,
-    /// The size in bytes from which consecutive blocks form one object.
+    /// The size in bytes from which consecutive blocks form one object. Only a test network uses another than the default.
     pub segment_size: u64,
     /// The directory of the objects, unless `s3` is set.
     pub directory: Option<PathBuf>,

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use commonware_runtime::Supervisor as _;
 use commonware_utils::SystemTimeExt as _;
 use septet_archive::ArchiveStorage;
-use septet_config::BankDirectory;
+use septet_config::{ArchiveConfig, BankDirectory};
 use septet_consensus::{LogStatus, LogWriter, VoteState};
 use septet_crypto::BankId;
 use septet_ledger::{CertifiedCheckpoint, CommitteeEpoch, Genesis, Height, Role};
@@ -254,17 +254,27 @@ fn accept_handovers(directory: &BankDirectory) -> mpsc::Receiver<Handover> {
     handovers
 }
 
+/// A new store adopts only segments that three banks have cut alike, so only a test network chooses their size.
+fn select_archive_options(config: &ArchiveConfig, is_test_network: bool) -> ArchiveOptions {
+    let segment_size = if is_test_network { config.segment_size } else { ArchiveConfig::default().segment_size };
+    if segment_size != config.segment_size {
+        tracing::warn!(
+            config.segment_size,
+            segment_size,
+            "ignoring segment_size in bank.toml, which applies only to a test network"
+        );
+    }
+    ArchiveOptions { retention: Duration::from_secs(config.retention_seconds), segment_size }
+}
+
 /// Like [`run`], with callbacks on the validator's output.
 pub fn run_with_hooks(directory: &BankDirectory, hooks: Arc<dyn Hooks>) -> Result<()> {
     let archive = &directory.config.archive;
-    let archive_options = ArchiveOptions {
-        retention: Duration::from_secs(archive.retention_seconds),
-        segment_size: archive.segment_size,
-    };
+    let archive_options = select_archive_options(archive, directory.genesis.test_network.is_some());
     let storage = Arc::new(run_with_low_priority(|| ArchiveStorage::open(archive, &directory.path))?);
     let mut options = StoreOptions::default();
     options.snapshot_interval_bytes =
-        options.snapshot_interval_bytes.min(MAX_SEGMENTS_PER_SNAPSHOT * archive.segment_size);
+        options.snapshot_interval_bytes.min(MAX_SEGMENTS_PER_SNAPSHOT * archive_options.segment_size);
     let config = ValidatorConfig {
         committees: directory.committees.clone(),
         bank: directory.get_bank(),
@@ -292,6 +302,15 @@ mod tests {
 
     use super::*;
     use septet_consensus::fuzzing::{Record, SegmentWriter};
+
+    #[test]
+    fn gives_all_banks_one_segment_size_except_on_a_test_network() {
+        for segment_size in [4 << 10, 256 << 20] {
+            let config = ArchiveConfig { segment_size, ..ArchiveConfig::default() };
+            assert_eq!(select_archive_options(&config, false).segment_size, 16 << 20);
+            assert_eq!(select_archive_options(&config, true).segment_size, segment_size);
+        }
+    }
 
     #[test]
     fn keeps_the_consent_of_an_empty_log_in_a_later_committee() {

@@ -1,6 +1,6 @@
 //! Adopts the catalog of other banks, so that a gap's archived blocks are neither executed nor written to the disk.
 //!
-//! Banks with equal `segment_size` have equal catalogs. The adopted page hashes then authenticate each object, whether
+//! Banks cut their segments alike, so they have equal catalogs. The adopted page hashes then authenticate each object, whether
 //! an earlier store has left it in this bank's archive or the refill fetches it from another bank.
 
 use super::{
