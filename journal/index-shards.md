@@ -51,10 +51,36 @@ Each cell has the goodput per second, and then p50 and p99 in ms. The only viola
 | A machine returns with an empty disk | 1,869; infinite; infinite | 1,297; 8,602; infinite |
 
 The first run was overloaded before any fault. The second was not, and kept up with a killed and with a paused machine. It fell behind when all seven banks refilled an empty machine at once, on the same cores and disk.
-We have not established whether the refill delays lookups in itself, or only exhausts the shared machine. Over the second run, a payment took 2.2 ms of CPU time in the validators and 2.1 ms in the shard machines.
+Over the second run, a payment took 2.2 ms of CPU time in the validators and 2.1 ms in the shard machines.
+
+## Why a refill stopped execution
+
+A run at 600 payments/s showed the same collapse (`--rate-scale 0.1 --preload-scale 0.15 --duration-scale 0.6`, development profile, Intel Xeon with 32 cores, at a load average that rose from 43 to 106).
+So the rate of payments is not the cause.
+
+| Phase | Blocks prepared per second and bank | Mean preparation, ms | Mean `voting` stage, ms | p50 of a payment, ms |
+|---|--:|--:|--:|--:|
+| No fault | 63 | 10 | 89 | 244 |
+| A killed machine | 46 | 13 | 112 | 329 |
+| A paused machine | 46 | 17 | 255 | 510 |
+| A refill | 17 | 51 | 769 | 3,371 |
+
+Blocks are prepared one after another, and each waited for its own lookup. From the second column and the third, the preparer was busy for 63% of the time without a fault, and for 88% in the refill.
+A lookup that takes longer than the interval between blocks thus builds a queue, however small the blocks are. Reading the code gave five reasons why lookups were slow just then:
+
+| Cause | Change |
+|---|---|
+| One round trip for each block, in series | The keys of all pending blocks are prefetched at once |
+| An empty machine reports its status, so it was not suspected. Lookups asked it first, and took two round trips | A copy that has refused is asked last until it is refilled |
+| A timeout made every busy machine as suspect as a paused one until the next pass, which a refill delays. The second and third timeouts sent the keys to machines that hold no copy | A response clears the suspicion. Other machines are asked only after both holders have failed |
+| Eight uploads ran at once at the normal priority, and a large lookup queued behind their 1.5 MiB parts | One missing copy for each machine at a time, at niceness 10 and at the links' catch-up priority. Compaction on a shard machine has that niceness too |
+| A lookup of 64 keys woke a whole thread pool, although filters answer it in microseconds | The threshold counts expected page reads |
+
+Tests count the calls and the concurrent uploads. **The gain is not measured**, neither in all nor for each change: a comparison at a load average of 600 failed with both builds before the first fault.
+No wait of 2 s is on a lookup's path, so the commit gap of 2.1 s was probably that queue. The run above had 850 ms.
 
 ## Not done
 
-- A lookup adds one round trip to each block's preparation, and one to each worker's check. Neither overlaps with other work yet.
+- A lookup adds one round trip to each block, and one to each worker's check. A block with an operation other than a payment takes a second one, which is not prefetched.
 - Uploads and moves pass through the validator, eight shards at a time. A copy straight between machines would free its link.
 - A validator that has lost its disk downloads all keys from the other banks, even if its shards survive. It could verify those against the snapshot's digests instead.
