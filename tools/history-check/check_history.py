@@ -6,6 +6,7 @@ from __future__ import annotations
 import argparse
 import json
 import lzma
+import multiprocessing
 import sys
 from collections import Counter, defaultdict
 
@@ -45,6 +46,9 @@ CHECKS = [
     operation_rules.check_command_errors,
     operation_rules.check_generator,
 ]
+SEEDING_PROCESS_COUNT = 8
+# In a process of the pool: the history of the unaltered record.
+checked_histories: list[History] = []
 
 
 def check_history(events: dict[str, list[Json]], verifier: ledger_format.QuorumVerifier) -> History:
@@ -52,6 +56,18 @@ def check_history(events: dict[str, list[Json]], verifier: ledger_format.QuorumV
     for check in CHECKS:
         check(history)
     return history
+
+
+def check_seeded_violation(rule_name: str) -> str:
+    """Alters a copy of the record, and returns whether `rule_name` detects that."""
+    (history,), (event_type, seed_violation) = checked_histories, SEEDED_VIOLATIONS[rule_name]
+    altered = defaultdict(list, history.events | {event_type: json.loads(json.dumps(history.events[event_type]))})
+    try:
+        seed_violation(altered[event_type], history)
+    except (StopIteration, IndexError):
+        return "not applicable"
+    violation_count = len(check_history(altered, history.verifier).violations.get(rule_name, ()))
+    return "detected" if violation_count > len(history.violations.get(rule_name, ())) else "NOT DETECTED"
 
 
 def main() -> int:
@@ -94,16 +110,15 @@ def main() -> int:
         print(f"VIOLATION {rule} ({len(messages)})", *messages[:4], sep="\n    ")
     print(f"{len(violations)} of {len(history.counts)} rules violated", flush=True)
     results = defaultdict(list)
-    for rule_name, (event_type, seed_violation) in SEEDED_VIOLATIONS.items() if arguments.seed_violations else ():
-        altered = defaultdict(list, events | {event_type: json.loads(json.dumps(events[event_type]))})
-        try:
-            seed_violation(altered[event_type], history)
-        except (StopIteration, IndexError):
-            results["not applicable"].append(rule_name)
-            continue
-        violation_count = len(check_history(altered, verifier).violations.get(rule_name, ()))
-        is_detected = violation_count > len(violations.get(rule_name, ()))
-        results["detected" if is_detected else "NOT DETECTED"].append(rule_name)
+    if arguments.seed_violations:
+        # The forked processes inherit `history`, which is too large to pickle.
+        with multiprocessing.get_context("fork").Pool(
+            SEEDING_PROCESS_COUNT, checked_histories.append, [history]
+        ) as pool:
+            for rule_name, outcome in zip(
+                SEEDED_VIOLATIONS, pool.map(check_seeded_violation, SEEDED_VIOLATIONS, 1), strict=True
+            ):
+                results[outcome].append(rule_name)
     for outcome, rule_names in results.items():
         print(f"seeded violations {outcome} ({len(rule_names)}): {', '.join(rule_names)}")
     return bool(violations or "NOT DETECTED" in results)

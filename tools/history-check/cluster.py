@@ -18,12 +18,17 @@ from argparse import Namespace
 from collections.abc import Container, Sequence
 from pathlib import Path
 
-from disk import Disk
+from disk import DISK_SIZE, Disk
 from ledger_format import BANKS, HOSTS, RELAYS, Json
 from recorder import ENVIRONMENT, Connection, Recorder
 
 NO_BANK = 0
 SHARD_BASE_PORT = 7900
+# A bank's store, batch logs and archive, with a margin for a state transfer.
+DISK_BYTES_PER_PAYMENT = 8_000
+BASE_MEMORY_SIZE = 14 << 30
+# Seven banks, three backups and the audits' copies.
+MAX_LEDGER_COPY_COUNT = 14
 WORKLOAD = """seed = {seed}
 wallet_count = {base_wallet_count}
 preloaded_nullifier_count = 10000
@@ -213,7 +218,9 @@ class Cluster:
         arguments, work_directory = self.arguments, self.work_directory
         (self.output_directory / "logs").mkdir()
         work_directory.mkdir()
-        subprocess.run(["mount", "-t", "tmpfs", "-o", "size=14g", "tmpfs", work_directory], check=True)
+        load_size = DISK_BYTES_PER_PAYMENT * arguments.rate * arguments.duration_s
+        memory_size = BASE_MEMORY_SIZE + MAX_LEDGER_COPY_COUNT * load_size
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={memory_size}", "tmpfs", work_directory], check=True)
         source_path = Path(__file__).with_name("disk_faults.c")
         subprocess.run(["gcc", "-O2", "-shared", "-fPIC", "-o", self.library_path, source_path], check=True)
         (work_directory / "load.toml").write_text(WORKLOAD.format(**vars(arguments) | {"rate": max(1, arguments.rate)}))
@@ -236,7 +243,7 @@ class Cluster:
             directory = self.get_directory(bank)
             original_directory = directory.rename(work_directory / "original")
             shutil.copytree(original_directory / "officers", work_directory / f"officers-{bank}")
-            self.disks[bank] = Disk(work_directory / f"bank-{bank}.img", directory)
+            self.disks[bank] = Disk(work_directory / f"bank-{bank}.img", directory, DISK_SIZE + load_size)
             self.set_disk_faults(bank)
             subprocess.run(["cp", "-a", f"{original_directory}/.", directory], check=True)
             shutil.rmtree(original_directory)

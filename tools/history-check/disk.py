@@ -16,8 +16,8 @@ UNMOUNT_TIMEOUT_S = 120
 
 
 class Disk:
-    def __init__(self, image_path: Path, mount_point: Path) -> None:
-        self.image_path, self.mount_point = image_path, mount_point
+    def __init__(self, image_path: Path, mount_point: Path, size: int = DISK_SIZE) -> None:
+        self.image_path, self.mount_point, self.size = image_path, mount_point, size
         self.filler_path = mount_point / "filler"
         mount_point.mkdir(exist_ok=True)
         self.format_image()
@@ -26,7 +26,7 @@ class Disk:
         """Creates and mounts an empty file system."""
         self.image_path.unlink(missing_ok=True)
         self.image_path.touch()
-        os.truncate(self.image_path, DISK_SIZE)
+        os.truncate(self.image_path, self.size)
         subprocess.run(["mkfs.ext4", "-q", "-m", "0", self.image_path], check=True)
         self.mount_image()
         (self.mount_point / "lost+found").rmdir()

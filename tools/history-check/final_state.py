@@ -2,30 +2,30 @@
 
 from __future__ import annotations
 
+import multiprocessing
 import random
 import shutil
 import time
+from concurrent.futures import ProcessPoolExecutor
 
 import ledger_format
 from clients import Clients
 from ledger_format import BANKS, Json
-from recorder import names_former_operator
+from recorder import Connection, names_former_operator
 from shard_faults import list_sharded_banks, wait_for_shards
 from wallet import Wallet
 
+READER_PROCESS_COUNT = 2
 
-def read_bank(clients: Clients, bank: int, entry_count: int, order_deadline: float) -> None:
-    """Reads every acknowledged operation and a seventh of the whole ledger, every order, and the audits."""
-    connection, deadline = clients.connect_to_bank(bank), time.time() + 90
-    acknowledged = set(map(ledger_format.parse_sequence, clients.references))
-    sequences = {
-        item for item in range(bank - 1, entry_count, 7) if item not in clients.preloaded_sequences or item % 100 == 0
-    }
-    for sequence in sorted(acknowledged | sequences):
+
+def read_entries(url: str, sequences: list[int], acknowledged: set[int]) -> list[Json]:
+    """Returns the fields of a `final_read` event for each of `sequences`, up to the first that is unreadable."""
+    connection, deadline, reads = Connection(url, 20), time.time() + 90, []
+    for sequence in sequences:
         while (response := connection.send_request(f"/v1/operations/{sequence}"))[0] != 200 and time.time() < deadline:
             time.sleep(0.5)
         status, data = response
-        fields: Json = {"bank": bank, "sequence": sequence, "status": status}
+        fields: Json = {"sequence": sequence, "status": status}
         if status == 200 and (body := ledger_format.extract_body(data[2:])):
             fields |= {
                 "body_hash": ledger_format.hash_body(body).hex(),
@@ -33,9 +33,32 @@ def read_bank(clients: Clients, bank: int, entry_count: int, order_deadline: flo
             }
             if sequence in acknowledged:
                 fields |= {"certificate": "01" + data[2 + len(body) :].hex(), "body": body.hex()}
-        clients.recorder.write_event("final_read", **fields)
+        reads.append(fields)
         if status != 200:
             break
+    return reads
+
+
+def read_ledger(clients: Clients, bank: int, entry_count: int) -> None:
+    """Reads every acknowledged operation and a seventh of the whole ledger, in processes of their own for speed."""
+    acknowledged = set(map(ledger_format.parse_sequence, clients.references))
+    sampled = (
+        item for item in range(bank - 1, entry_count, 7) if item not in clients.preloaded_sequences or item % 100 == 0
+    )
+    sequences, urls = sorted(acknowledged.union(sampled)), clients.cluster.network["wallet_urls"][bank - 1]
+    with ProcessPoolExecutor(READER_PROCESS_COUNT, multiprocessing.get_context("spawn")) as executor:
+        futures = [
+            executor.submit(read_entries, random.choice(urls), sequences[index::READER_PROCESS_COUNT], acknowledged)
+            for index in range(READER_PROCESS_COUNT)
+        ]
+        for future in futures:
+            for fields in future.result():
+                clients.recorder.write_event("final_read", bank=bank, **fields)
+
+
+def read_bank(clients: Clients, bank: int, entry_count: int, order_deadline: float) -> None:
+    """Reads the ledger, every order, and the audits."""
+    read_ledger(clients, bank, entry_count)
     for order in clients.officers.orders:
         is_complete = clients.officers.read_order(order, bank, order_deadline if order.get("is_committed") else 0)
         clients.recorder.write_event("final_order", is_complete=is_complete, order_id=order["order_id"], bank=bank)

@@ -20,11 +20,10 @@ Task = tuple[Callable[..., object], *tuple[object, ...]]
 COMMAND_TIMEOUT_S = 330
 RETRY_TIMEOUT_S = int(os.environ.get("RETRY_TIMEOUT_S", 240))
 ENVIRONMENT = {name: value for name, value in os.environ.items() if not name.startswith("SEPTET_")}
-ENVIRONMENT |= {
+THREAD_LIMITS = {"RAYON_NUM_THREADS": "4", "TOKIO_WORKER_THREADS": "2"}
+ENVIRONMENT |= THREAD_LIMITS | {
     "SEPTET_WALLET_PASSPHRASE": "history check passphrase",
     "SEPTET_BACKUP_PASSPHRASE": "history check passphrase",
-    "RAYON_NUM_THREADS": "4",
-    "TOKIO_WORKER_THREADS": "2",
 }
 
 

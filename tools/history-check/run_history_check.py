@@ -19,7 +19,7 @@ from faults import FaultInjector
 from final_state import read_final_state
 from governance import Governance
 from ledger_format import HOSTS, RELAYS
-from recorder import ENVIRONMENT, Recorder
+from recorder import ENVIRONMENT, THREAD_LIMITS, Recorder
 from service_faults import inject_service_faults
 
 
@@ -130,8 +130,10 @@ def main() -> int:
         if arguments.rate
         else ["true"]
     )
+    # The generator simulates all proofs before the load starts, for which it needs every core.
+    environment = {name: value for name, value in ENVIRONMENT.items() if name not in THREAD_LIMITS}
     generator = subprocess.Popen(
-        command, cwd=cluster.work_directory, env=ENVIRONMENT, stdout=log_path.open("w"), stderr=subprocess.STDOUT
+        command, cwd=cluster.work_directory, env=environment, stdout=log_path.open("w"), stderr=subprocess.STDOUT
     )
     recorder.run_tasks([(wallet.open_account,) for wallet in clients.wallets.values()])
     clients.shop.start_server()
