@@ -110,7 +110,10 @@ def check_wallets(history: History, model: HoldModel) -> None:
         burned = -sum(parse_amount(row["amount"]) for row in sync["result"] if row["kind"] == "seizure")
         seizures = model.list_seizures(name)
         context = f"{name} shows {held} held, {seized} seized and {burned} burned, after the seizures {seizures}"
-        history.require(burned <= sum_before(seizures, last), "excess_burn", context, sync)
+        history.require(0 <= burned <= sum_before(seizures, last), "excess_burn", context, sync)
+        # `wrong_balance` subtracts both amounts, so a frozen or outdated wallet too may show only earlier ones.
+        is_possible = not held or held in model.list_held_amounts(name, (0, last), (0, end * 1000))
+        history.require(is_possible and seized + burned <= sum_before(seizures, last), "unordered_hold", context, sync)
         if balance["is_current"] and not balance["is_frozen"]:
             amounts = model.list_held_amounts(name, (first, last), (start * 1000, end * 1000))
             history.require(held in amounts, "wrong_held_amount", f"{context}, expected {amounts} held", sync)

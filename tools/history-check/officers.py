@@ -174,7 +174,7 @@ class Officers:
     def propose_order(self, order: Json, bank: int, terms: Json, options: Sequence[object]) -> Any:
         """Makes one attempt. The command takes a period only in whole days, so a statement uses the API."""
         maker, case_number = self.cluster.select_officer(bank, "maker"), terms["case_number"]
-        fields: Json = {"bank": bank, "kind": order["kind"]}
+        fields: Json = {"bank": bank, "kind": order["kind"], "rows": order.get("rows")}
         if "period" in order:
             request = terms | {
                 "kind": order["kind"],

@@ -6,13 +6,12 @@ import itertools
 import re
 
 from history import History
+from ledger_format import Json
 from ledger_rules import STALL_TIMEOUT_S
 from recorder import get_error_code, reports_freeze
 
 WALLET_COMMANDS = ["init", "register", "sync", "history", "balance", "request", "pay", "receive", "restore"]
 EXPECTED_WALLET_CODES = {None, "killed", "pending", "unavailable", "account_frozen", "partly_paid", "wallet_exists"}
-# hold_rules.py checks each of these.
-EXPECTED_WALLET_CODES |= {"insufficient_funds"}
 EXPECTED_CONSOLE_CODES: dict[str, set[str]] = {
     "deposit": {"conflict"},
     "payout": {"already_paid_out", "conflict", "checker_approval_required", "not_found"},
@@ -83,12 +82,18 @@ def check_availability(history: History) -> None:
     history.require(history.events["run_end"], "incomplete_work", "the record has no run_end event")
 
 
+def has_expired_row(history: History, event: Json) -> bool:
+    """Returns whether a row of the order of `event` had expired, which is the only cause to refuse a debtor's hold."""
+    rows = event.get("rows") or history.orders[event["order_id"]]["rows"]
+    return any(row["expiry_ms"] and row["expiry_ms"] / 1000 < event["end"] + 1 for row in rows)
+
+
 def check_command_errors(history: History) -> None:
     for event in itertools.chain.from_iterable(history.events[name] for name in WALLET_COMMANDS):
         code, context = get_error_code(event["result"]), f"{event['wallet']} {event['type']}"
-        history.require(
-            code in EXPECTED_WALLET_CODES, "unexpected_wallet_error", code and f"{context}: {event['result']}", event
-        )
+        # hold_rules.py checks each refusal of `pay`.
+        is_expected = code in EXPECTED_WALLET_CODES or (event["type"], code) == ("pay", "insufficient_funds")
+        history.require(is_expected, "unexpected_wallet_error", code and f"{context}: {event['result']}", event)
         if code in ("pending", "partly_paid", "unavailable") and not reports_freeze(event["result"]):
             had_quorum = history.measure_quorum_time(event["start"], event["end"]) >= event["end"] - event["start"]
             history.require(not had_quorum, "wallet_failure_with_quorum", f"{context}: {event['result']}", event)
@@ -99,7 +104,8 @@ def check_command_errors(history: History) -> None:
                 code == "unauthenticated" and history.has_ended_token(event)
             )
             kind = event.get("kind") or history.orders.get(event.get("order_id", ""), {}).get("kind")
-            is_expected |= code == "invalid_targets" and kind in ("hold", "lift_hold", "seize")
+            is_expected |= code == "invalid_targets" and kind in ("lift_hold", "seize")
+            is_expected |= code == "invalid_targets" and kind == "hold" and has_expired_row(history, event)
             if code == "unavailable" and "bank" in event and name != "order_result":
                 has_own_fault = any(
                     event["bank"] in fault["banks"] for fault in history.list_faults(event["start"] - 20, event["end"])

@@ -140,12 +140,11 @@ def check_histories(history: History) -> None:
             name,
             event,
         )
-        if event["is_final"]:
-            history.require(
-                not (balance["pending_count"] or balance["is_frozen"] or held or seized or balance["unscanned_count"]),
-                "unsettled_wallet",
-                f"{name}: {balance}",
-            )
+        if event["stage"]:
+            # No read after the load may need a later scan to settle a payment or to learn of a lift.
+            is_unsettled = balance["pending_count"] or balance["is_frozen"] or held
+            is_unsettled = is_unsettled or (event["is_final"] and (seized or balance["unscanned_count"]))
+            history.require(not is_unsettled, "unsettled_wallet", f"{name} after {event['stage']}: {balance}")
     tags: dict[str, str] = {}
     for event in history.list_successes("request"):
         # The first 12 bytes are the secret. The remainder is a random nonce.

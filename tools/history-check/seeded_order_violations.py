@@ -109,6 +109,20 @@ def show_one_cent_less_held(events: list[Json], _: History) -> None:
     balance["held"] = format_amount(parse_amount(balance["held"]) - 1)
 
 
+@register_violation("unordered_hold", "history")
+def show_missing_cent_as_held(events: list[Json], _: History) -> None:
+    balance = find_success(events, lambda sync: sync["wallet"].startswith("payer"))["balance"]
+    balance |= {"available": format_amount(parse_amount(balance["available"]) - 1), "held": "0.01", "is_frozen": True}
+
+
+@register_violation("unexpected_console_error", "proposal")
+def refuse_valid_hold(events: list[Json], _: History) -> None:
+    event = find_success(
+        events, lambda event: event["kind"] == "hold" and not any(row["expiry_ms"] for row in event["rows"])
+    )
+    events.append(event | {"result": {"error": {"code": "invalid_targets"}}})
+
+
 @register_violation("wrong_seized_amount", "history")
 def show_burned_money_as_seized(events: list[Json], _: History) -> None:
     find_success(events, has_burn)["balance"]["seized"] = "0.01"

@@ -114,6 +114,16 @@ def drop_history_row(events: list[Json], _: History) -> None:
     event["result"] = [row for row in event["result"] if row["kind"] != "deposit"]
 
 
+@register_violation("unsettled_wallet", "history")
+def leave_payment_pending_until_scan(events: list[Json], _: History) -> None:
+    find_success(events, lambda event: event["stage"] == "restored")["balance"]["pending_count"] = 1
+
+
+@register_violation("unexpected_wallet_error", "sync")
+def refuse_sync_for_funds(events: list[Json], _: History) -> None:
+    events.append(find_success(events) | {"result": {"error": {"code": "insufficient_funds"}}})
+
+
 @register_violation("undelivered_payment", "history")
 def drop_received_payments(events: list[Json], _: History) -> None:
     for event in events:
