@@ -1,0 +1,75 @@
+# The final check of 0.4.0
+
+A model that wrote none of the product listed its promises, reviewed the last edit of `tools/history-check`, and ran that tool and `tools/observer`.
+
+## The promises
+
+The list is from the brief, the design and the documents. Unless a row says otherwise, at most two banks are faulty. "Rules" are those of `tools/history-check`, and "bench" is
+[the benchmark's checker](../docs/benchmark.md#history-checker). Tests are named by crate and module, and a module without a crate is in `crates/septet/tests`. They were matched to the promises by
+their names, and were not read or run for this check.
+
+| Promise | Rules | Tests |
+|---|---|---|
+| **P1.** An acknowledged payment has a certificate of five banks | `invalid_quorum`, `invalid_path` | Python verifier |
+| It survives kills, power loss, and up to four lost disks | `lost_payment`, `unreadable_ledger`, `stale_after_restart` | store `recovery`, simulation `restart` |
+| No state, note or id is spent twice | `double_spend`, `paid_twice` | ledger `accounts`, account `ids` |
+| **P2.** One total order, which respects real time | `divergent_ledgers`, `conflicting_checkpoints`, `broken_hash_chain`, `real_time_order` | simulation `random`, `byzantine` |
+| No payment follows its account's freeze, and all banks have one cutoff | `payment_after_freeze`, `cutoff_mismatch`, `false_freeze` | ledger `freezes` |
+| **P3.** No effect and no share before five approvals are committed | `effect_without_five_approvals`, `forged_approval`; both see only consoles | custodian `authorization` |
+| Only recipients read a result, which is right and verifies offline | `result_at_other_bank`, `wrong_order_result`, `invalid_evidence` | Python verifier |
+| Bad shares are named, block nothing, and frame no honest bank | `bad_shares_not_blamed`, `honest_bank_blamed` | custodian `collection`, `evidence` |
+| **P4.** With five banks, payments and orders complete | `stall`, `incomplete_with_five_banks`, `incomplete_payment`, `delayed_order`, `wallet_failure_with_quorum` | bench `faults`, `byzantine` |
+| With fewer, nothing commits | `commit_without_quorum` | simulation `random` |
+| Resubmission is safe, rejections are true, and no process exits without cause | `unanswered_resubmission`, `wrong_rejection`, `process_exit` | simulation `duplicates` |
+| **P5.** Two banks cannot narrow a payment to under 10,000 accounts, or link a wallet's payments | `plaintext_on_ledger`, and `tools/observer` | `wallet/privacy`, api `reads` |
+| The keys have no dealer, and two banks cannot stall their generation | bench `too_few_dealers` | escrow `dealing`, custodian `keys`, `month_keys` |
+| **P6.** No single relay or host learns who paid whom | `tools/observer` | relay `forwarding`, `keys` |
+| They cannot forge or destroy money, and one that fails or lies stops no delivery | `undelivered_payment`, `delivered_twice`, `unknown_history_row`; no well-formed lies | `wallet/deliveries`, relay `failover`, mailbox-host `ledger`, `wallet` |
+| Without any host, the seed and the banks recover all money | `missing_history_row`, `payment_lost_by_restore` | `wallet/routes` |
+| No false statement has a proof: balance, ownership, escrow, tracing tag and floor | None: all proofs are honest or simulated | proof `circuit` |
+| All arithmetic backends accept the same proofs | | curve `verifier`, simd `differential` |
+| Money is conserved, and the seven books agree to the cent | `supply_changed`, `wrong_books`, `wrong_settlement`, `wrong_event_feed` | `console/books`, ledger `hold_model` |
+| A deposit is credited once, and a withdrawal is paid out once | `deposited_twice`, `lost_deposit`, `paid_out_twice`, `wrong_payout_count` | `console/deposits`, `payouts` |
+| Returns, payout files, deposit batches and service accounts | None | `console/returns`, `books` |
+| A request, an id or a payroll row is paid once, from any copy of a wallet | `paid_twice`, `repeated_payment_reported_as_new`, `reused_tag` | account `ids`, `wallet/old_copies` |
+| A wallet's balance and history are right, or say that they may not be | `wrong_balance`, `stale_balance`, `unsettled_wallet` | account `random` |
+| A shop's `paid` is true and final, its feed is complete, and refunds are bounded | `wrong_request_status`, `paid_status_reverted`, `wrong_payment_list`, `excess_refund` | `wallet/shop` |
+| Webhooks, scoped tokens and the checkout page | None | shop `webhooks`, `access`, browser `test_wallet_server` |
+| A hold keeps its floor, and the debtor spends the rest | `payment_below_floor`, `false_insufficient_funds`, `wrong_held_amount`, `unordered_hold` | ledger `holds` |
+| A seizure moves only caught money, once, and is burned | `excess_seizure`, `excess_proceeds`, `unburned_seizure`, `wrong_row_outcome` | `console/holds`, simulation `holds` |
+| A statement has exactly the period's payments | `missing_statement_row`, `extra_statement_row`, `wrong_statement_balance` | custodian `statements` |
+| Searches for a person, signed batches and results for a court alone | None | `console/persons`, `holds`, custodian `statements` |
+| A withdrawn order never commits | `wrong_order_withdrawal_result` | `console/order_decisions` |
+| No payroll or target list rests on a guess | None | table `ambiguities`, `displayed`, console `targets` |
+| Roles, sign-in, tokens and the audit log hold, also after a restore | `token_survived_restore`, `false_audit_gap` | `console/access`, `restore`, `clock` |
+| Erased, restored, full and damaged disks recover by the documented steps | `not_ready`, `process_exit`, `failed_audit` | store `index_repair`, `transfer` |
+| Lost blocks are an event that every client recognizes | None: no run loses five disks | `wallet/lost_blocks`, simulation `restart_roots`, cases |
+| A failing archive causes no wrong answer and stops no settlement | All, with `--retention-s` | store `archive` |
+| Sharded banks give the same answers, and survive any one machine | All, and `incomplete_shards` | store `shards`, bench `shards` |
+| Keys, shares and operators can be replaced under load | `certified_beyond_epoch`, `incomplete_resharing`, `result_at_successor` | bench `committees`, `keys` |
+| Rule versions and circuits change under load, and the data of every release opens | None | bench `circuits`, `operations/upgrade` |
+| Wrong clocks affect progress only | All, in `clock_errors` | simulation `clocks` |
+| Slow links, overload and floods delay no order, and memory stays bounded | None: links have no delay | simulation `slow_links`, worker `admission`, http `server` |
+| The ceremony, set-up, readiness, systemd units and `demo` work as documented | None | `operations` |
+| 25 million wallets, a billion nullifiers, 8,000 payments/s, reveals of 50,000 payments, and all latency targets | bench, by [measurement](../docs/performance.md) only | |
+
+These promises are **unchecked**, by any rule or test that this check found:
+
+- P5 and P6 with 25 million accounts, several cohorts or over two hosts, over many payments, or against a party that sends false notices. The observer calculates the first, and omits the others.
+- 200 million wallets, five years of history, and a bank's rebuild in two hours.
+- That custodians release no share early while faults run. The history check sees no custodian's messages.
+- That secrets are zeroized, and that no log has a secret or a client's address.
+
+The documents promise less than the brief wherever the [threat model](../docs/threat-model.md#exceptions-to-p5-and-p6) lists an exception or an assumption, and in the [known issues](../docs/known-issues.md).
+
+## The edit that added the order rules
+
+This compares `7f5c4ace` with `c48464dd`. No rule was deleted: `supply_changed` moved to `book_rules.py`, and the changes in `order_rules.py` and in the proposals and withdrawals of
+`officers.py` only moved code. Three rules had become weaker, and one new exemption had no bound. Each now has a seeded violation.
+
+| Change | What could pass | Now |
+|---|---|---|
+| `wrong_balance` subtracts the wallet's own `held` and `seized`, which were checked only for a current wallet that is not frozen | Any frozen wallet could lose money and show it as held | `unordered_hold` allows only amounts that the account has had |
+| `insufficient_funds` became an expected code of all wallet commands, but only that of `pay` is judged | A `sync`, `request` or `restore` with that error | Only `pay` may have it |
+| `unsettled_wallet` moved from both final reads to the one after `sync --scan` | A payment that stays pending, or a lifted freeze that stays visible, until a scan | It applies to all five reads |
+| `invalid_targets` silently ends a hold, a lift or a seizure | A console that refuses every hold | A refused hold needs an expired row. Refused lifts and seizures are still not judged |
