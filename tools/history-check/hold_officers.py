@@ -69,7 +69,9 @@ class HoldOfficers:
         }
 
     def place_urgent_hold(self, debtor: Debtor) -> None:
-        self.run_row_order("hold", [self.create_hold_row(debtor) for _ in range(random.choice([1, 1, 2]))], "--urgent")
+        # One case can hold an account only once.
+        debtors = {debtor, random.choice([debtor, *self.clients.debtors])}
+        self.run_row_order("hold", list(map(self.create_hold_row, debtors)), "--urgent")
 
     def race_hold_with_payment(self, debtor: Debtor) -> None:
         """The payment is proved before the hold, and is submitted after its cutoff or at about that time."""

@@ -24,7 +24,7 @@ KINDS_WITH_RESULT = ("reveal", "identify", "statement")
 
 def is_refused_row(order: Json, result: Any) -> bool:
     """Returns whether a console has refused a row, as it may after an expiry or a concurrent order."""
-    return "rows" in order and get_error_code(result) == "invalid_targets"
+    return ("rows" in order or order["kind"] == "balances") and get_error_code(result) == "invalid_targets"
 
 
 class Officers:
@@ -174,7 +174,7 @@ class Officers:
     def propose_order(self, order: Json, bank: int, terms: Json, options: Sequence[object]) -> Any:
         """Makes one attempt. The command takes a period only in whole days, so a statement uses the API."""
         maker, case_number = self.cluster.select_officer(bank, "maker"), terms["case_number"]
-        fields: Json = {"bank": bank, "kind": order["kind"], "rows": order.get("rows")}
+        fields: Json = {"bank": bank} | {name: order.get(name) for name in ("kind", "rows", "wallets")}
         if "period" in order:
             request = terms | {
                 "kind": order["kind"],

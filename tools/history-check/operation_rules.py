@@ -82,10 +82,16 @@ def check_availability(history: History) -> None:
     history.require(history.events["run_end"], "incomplete_work", "the record has no run_end event")
 
 
-def has_expired_row(history: History, event: Json) -> bool:
-    """Returns whether a row of the order of `event` had expired, which is the only cause to refuse a debtor's hold."""
-    rows = event.get("rows") or history.orders[event["order_id"]]["rows"]
-    return any(row["expiry_ms"] and row["expiry_ms"] / 1000 < event["end"] + 1 for row in rows)
+def is_refusal_justified(history: History, event: Json) -> bool:
+    """Returns whether the console had a cause to answer `event` with `invalid_targets`."""
+    order = event if "kind" in event else history.orders.get(event.get("order_id", ""), {})
+    if order.get("kind") == "hold":
+        return any(row["expiry_ms"] and row["expiry_ms"] / 1000 < event["end"] + 1 for row in order["rows"])
+    if order.get("kind") == "balances":
+        start, end = event["start"] - 2, event["end"] + 2
+        sequences = history.get_entry_counts(start, end)
+        return 0 in history.hold_model.list_held_amounts(order["wallets"][0], sequences, (start * 1000, end * 1000))
+    return order.get("kind") in ("lift_hold", "seize")
 
 
 def check_command_errors(history: History) -> None:
@@ -103,9 +109,7 @@ def check_command_errors(history: History) -> None:
             is_expected = code in {None, "unavailable", *codes} or (
                 code == "unauthenticated" and history.has_ended_token(event)
             )
-            kind = event.get("kind") or history.orders.get(event.get("order_id", ""), {}).get("kind")
-            is_expected |= code == "invalid_targets" and kind in ("lift_hold", "seize")
-            is_expected |= code == "invalid_targets" and kind == "hold" and has_expired_row(history, event)
+            is_expected |= code == "invalid_targets" and is_refusal_justified(history, event)
             if code == "unavailable" and "bank" in event and name != "order_result":
                 has_own_fault = any(
                     event["bank"] in fault["banks"] for fault in history.list_faults(event["start"] - 20, event["end"])
