@@ -15,7 +15,7 @@ from recorder import Connection, names_former_operator
 from shard_faults import list_sharded_banks, wait_for_shards
 from wallet import Wallet
 
-READER_PROCESS_COUNT = 2
+READER_PROCESS_COUNT = 8
 
 
 def read_entries(url: str, sequences: list[int], acknowledged: set[int]) -> list[Json]:
