@@ -26,6 +26,13 @@ def name_tile(note: Note) -> Log:
     return [create_request(OBSERVED_HOST, "/v1/tile", struct.pack("<BBQQ", 1, 0, note.position // 64, 0))]
 
 
+def read_narrow_paths(note: Note) -> Log:
+    """Return a read of the table `Paths` for 64 positions, with a `note_count` that no rule can use."""
+    start = note.position - note.position % 64
+    body = struct.pack("<BBI BQQQ I", 1, 0, 1, 8, start, start + 64, 1 << 40, 0)
+    return [create_request(OBSERVED_BANKS[0], "/v1/reads", body)]
+
+
 def get_start_time_s(party: str, trial: TimingTrial) -> float:
     """Return the first time of the payment that `party` sees."""
     return trial.payment.anchor_time_ms / 1000 if party == BANKS else list_write_times_s(trial.payer_log)["notice"]
@@ -35,6 +42,7 @@ def seed_leaks(trials: Trials) -> Iterator[tuple[str, Trials]]:
     """Yield the name of each leak, and the trials of the one question that has it."""
     for name, question, create_log in [
         ("pay names its previous payment to a bank", Question(BANKS, "second pay", "previous payment"), name_operation),
+        ("pay reads a narrow window of paths", Question(BANKS, "second pay", "previous payment"), read_narrow_paths),
         ("a sync fetches the tile of a sent payment", Question(HOST, "sync", "sent payment"), name_tile),
         ("a restore names a payment to a bank", Question(BANKS, "restore", "sent payments"), name_operation),
         ("a restored wallet pays with a tile", Question(HOST, "restore, then pay", "previous payment"), name_tile),
