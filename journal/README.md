@@ -179,6 +179,7 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 | File | Subject |
 |---|---|
 | [history-checker](history-checker.md) | How a record of clients' requests is checked against the promises. |
+| [final-check](final-check.md) | Every promise with the rule or test that checks it, and the last runs of the history check and the observer. |
 | [history-check-of-orders](history-check-of-orders.md) | Holds, seizures, statements, books and shard machines, checked against what clients paid. |
 | [fault-check](fault-check.md) | The promises, tested while banks fail. |
 | [fault-fix-check](fault-fix-check.md) | Variations of the faults that had been fixed. |
