@@ -30,6 +30,24 @@ A deposit's reference is copied into its posting when the posting is made. Looki
 
 The load rose during the second day. The two measurements are `cargo test --release -p septet-console --lib measure_day -- --ignored --nocapture`, and the same for `-p septet --test console measure_bulk_deposits`.
 
+## Why batches slowed down
+
+Five batches of 10,000 deposits fell from 1,648 to 927 per second. Our guess was a scan that grows with the table, but the bytes that the console read for a batch leveled off instead of growing linearly. The indexes by operation id
+have random keys, and they outgrew SQLite's default cache of 2 MB, after which each access decrypts a page. The writer now has 64 MiB, and each reader 8 MiB.
+
+| The console of the bank, for each batch with its repetition | 1 | 2 | 3 | 4 | 5 |
+|---|--:|--:|--:|--:|--:|
+| MB read, before | 336 | 821 | 994 | 1,083 | 1,171 |
+| MB read, after | 126 | 200 | 219 | 249 | 270 |
+| Processor seconds, before | 7.5 | 9.1 | 10.3 | 11.2 | 11.0 |
+| Processor seconds, after | 7.4 | 7.7 | 7.2 | 7.8 | 8.0 |
+
+These are single runs of the test profile, on 32 vCPUs of an Intel Xeon (Emerald Rapids) at a load average of 400 to 600, so they give no rate. The indexes outgrow the new cache too, at an estimated 100,000 deposits.
+A key that ascends with time would avoid that, but the ledger's ids are hashes.
+
+`measure_day` printed nothing for minutes, because its first line followed the storing of a million movements, which the table above does not count. A profile of that step had 34% in page encryption, and about as much
+in X25519: one exchange for each withdrawal's claim, and a key derivation for each page that only the test made. The test now derives its key once, and says what it is doing.
+
 ## What settles a day
 
 Payments are private, so no withdrawal can be charged to the bank whose deposit it spends. Net issuance alone does not add up to zero, so it defines no transfers between banks.

@@ -21,6 +21,10 @@ use super::{functions::register_functions, migration::migrate_database};
 use crate::{Result, error::DATABASE_PATH};
 
 const MAX_CACHED_STATEMENTS: usize = 64;
+/// A page that is not cached must be decrypted. With SQLite's 2 MB, one deposit of a batch read about 29 pages, because
+/// its indexes have random keys (journal/books.md). Each commit clears the readers' caches, so theirs are smaller.
+const WRITER_CACHE_KIB: i64 = 64 << 10;
+const READER_CACHE_KIB: i64 = 8 << 10;
 const MAX_IDLE_READERS: usize = 8;
 /// Time to wait for another process, such as `septet officer provision`, to finish writing.
 const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
@@ -41,6 +45,7 @@ pub(super) fn open_connection(path: &Path, key: &DatabaseKey) -> rusqlite::Resul
     connection.execute_batch(
         "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL; PRAGMA foreign_keys = ON; PRAGMA temp_store = MEMORY",
     )?;
+    connection.pragma_update(None, "cache_size", -READER_CACHE_KIB)?;
     register_functions(&connection)?;
     Ok(connection)
 }
@@ -62,6 +67,7 @@ fn open_writer(path: &Path, key: &DatabaseKey, steps: &[&str]) -> anyhow::Result
     septet_database::create_database(path, key)?;
     septet_database::prepare_database(path, key)?;
     let mut connection = open_connection(path, key)?;
+    connection.pragma_update(None, "cache_size", -WRITER_CACHE_KIB)?;
     migrate_database(&mut connection, steps)?;
     Ok(connection)
 }

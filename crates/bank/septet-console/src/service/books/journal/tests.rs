@@ -119,16 +119,20 @@ fn stores_no_page_that_contradicts_execution() {
 }
 
 /// Every movement is this bank's, and each page has what one poll of the ledger finds.
+///
+/// Storing a day takes far longer than its reports, because each withdrawal's claim needs a key exchange.
 #[test]
 #[ignore = "a benchmark"]
 fn measure_day_of_a_million_movements() {
     const MOVEMENT_COUNT: u64 = 1_000_000;
     let (mut rng, journal) = (StdRng::seed_from_u64(0), TestJournal::new());
+    let result_key = derive_result_key(BANK);
     for day in [0, 1].map(|number| Day::from_time_ms(number * DAY_MS)) {
         let first_sequence = day.get_number() * MOVEMENT_COUNT;
         let entries = Vec::from_iter((0..MOVEMENT_COUNT).map(|index| {
             generate_entry(&mut rng, first_sequence + index, day.get_start_ms() + index * DAY_MS / MOVEMENT_COUNT, 1, 2)
         }));
+        println!("{day}: storing {MOVEMENT_COUNT} movements");
         let start = Instant::now();
         for entries in entries.chunks(12 * 1_000) {
             let add_pages = |books: Journal<'_>| {
@@ -136,7 +140,7 @@ fn measure_day_of_a_million_movements() {
                 entries.chunks(12).try_for_each(|entries| {
                     let next_sequence = Sequence(entries[entries.len() - 1].sequence.0 + 1);
                     let page = BookPage { entries: entries.into(), next_sequence, ..journal.empty_page.clone() };
-                    books.add_page(&page, &derive_result_key(BANK))
+                    books.add_page(&page, &result_key)
                 })
             };
             journal.run(add_pages).unwrap();
