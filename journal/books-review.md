@@ -13,6 +13,7 @@ A model that had not written this code read it for money that is paid or credite
 | A second download of a period had another `MsgId` after a return or a restore, so a payment system would pay the other payouts again. | The id depends only on the period. | The same |
 | A checker settled a payout as not sent at a restored console, which put it into a later file. The first database, as after a switch back from a standby, still exported it in the earlier period. | A payout stores the number of its withdrawal's payout notes. A later settlement or return note on the ledger keeps it out of the file. | The same |
 | A clock that was an hour fast put a payout into the file of an hour later. A clock a year fast would delay it by a year. | Such a payout has the newest block's time. | `fast_clock_delays_payout_file` |
+| A later reading: a checker could settle a payout of release 0.3.0 whose beneficiary is no account. It went into a file, and the export of its whole period then failed. | The checker is told to pay it by hand. | `puts_no_payout_into_two_files` |
 
 The console does not refuse a gap between periods. After a restore it would then demand a file that the payment system already has. A gap can be exported later, and an overlap cannot be undone.
 

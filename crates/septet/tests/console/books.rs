@@ -400,6 +400,12 @@ async fn puts_no_payout_into_two_files() {
     let last_end_ms = wait_for_period_end(&consoles).await;
     assert_eq!(read_payout_file(&consoles, 1, last_end_ms).await.unwrap().1, [unexported]);
     assert_eq!(consoles.get_maker(1).list_payouts(&PageQuery::default()).await.unwrap().total_count, 4);
+
+    // Release 0.3.0 accepted any beneficiary. One that no file can have must not block the export of its period.
+    let sql = "UPDATE open_payouts SET beneficiary = 'Cash at the counter'";
+    open_records(consoles.devnet.get_bank(to_bank(1))).unwrap().execute(sql, ()).unwrap();
+    assert_eq!(settle_payout(&consoles, &claims[1], None).await, Err(ErrorCode::AlreadyPaidOut));
+    assert!(!settle_unsent_payout(consoles.get_checker(1), &claims[1], Some(1)).await.unwrap().is_paid_by_file);
 }
 
 #[tokio::test(flavor = "multi_thread")]

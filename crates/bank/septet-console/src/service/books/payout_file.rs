@@ -6,7 +6,6 @@
 
 use rusqlite::{Connection, Row};
 use septet_books::{DebtorAccount, PayoutFile, PayoutInstruction};
-use septet_ledger::PaymentReference;
 
 use super::Books;
 use crate::{
@@ -20,13 +19,12 @@ use crate::{
 
 const MAX_PAYOUT_COUNT: usize = 1_000_000;
 
-fn read_instruction(row: &Row<'_>) -> rusqlite::Result<Result<PayoutInstruction>> {
-    let (reference, amount): (PaymentReference, _) = (row.parse_column("reference")?, row.parse_column("amount")?);
-    // Release 0.3.0 and earlier accepted any text.
-    let beneficiary = row.get::<_, String>("beneficiary")?.parse().map_err(|error| {
-        ErrorCode::Conflict.with_message(format_args!("the payout of {reference} cannot be exported: {error}"))
-    });
-    Ok(beneficiary.map(|beneficiary| PayoutInstruction { reference, amount, beneficiary }))
+fn read_instruction(row: &Row<'_>) -> rusqlite::Result<PayoutInstruction> {
+    Ok(PayoutInstruction {
+        reference: row.parse_column("reference")?,
+        amount: row.parse_column("amount")?,
+        beneficiary: row.parse_column("beneficiary")?,
+    })
 }
 
 fn format_period(start_ms: u64, end_ms: u64) -> String {
@@ -80,17 +78,17 @@ impl Books {
             "SELECT reference, amount, beneficiary, file_note_count FROM payouts WHERE {FILE_PAYOUT_CONDITION}
              ORDER BY created_ms, payout_number LIMIT ?3"
         );
-        let read_row =
-            |row: &Row<'_>| Ok((row.parse_column("reference")?, row.get("file_note_count")?, read_instruction(row)?));
+        let read_row = |row: &Row<'_>| Ok((row.get("file_note_count")?, read_instruction(row)?));
         let rows = query_rows(connection, sql, (start_ms, end_ms, MAX_PAYOUT_COUNT + 1), read_row)?;
         require!(rows.len() <= MAX_PAYOUT_COUNT, TooLarge, "the period has over {MAX_PAYOUT_COUNT} payouts");
         let mut instructions = Vec::new();
-        for (reference, note_count, instruction) in rows {
+        for (note_count, instruction) in rows {
+            let reference = instruction.reference;
             if self.transfers.has_later_note(connection, reference, note_count)? {
                 let cause = "another console or a lost database has settled or returned the withdrawal";
                 self.transfers.reopen_payout(connection, reference, cause)?;
             } else {
-                instructions.push(instruction?);
+                instructions.push(instruction);
             }
         }
         Ok(instructions)

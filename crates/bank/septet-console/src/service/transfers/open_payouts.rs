@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{Amount, Digest};
-use septet_ledger::{BankAction, LedgerEntry, PaymentReference, Sequence, view::GetWalletOperation};
+use septet_ledger::{BankAction, Beneficiary, LedgerEntry, PaymentReference, Sequence, view::GetWalletOperation};
 
 use super::{
     Transfers,
@@ -385,7 +385,10 @@ impl Transfers {
             self.audit_log.log_officer_action(connection, officer, action, reference, amount)?;
             let [beneficiary, maker] =
                 [&payout.beneficiary, &payout.maker].map(|text| text.as_deref().unwrap_or(UNKNOWN_TEXT));
-            let is_paid_by_file = self.directory.config.console.pays_by_file && finding != Some(PayoutFinding::Sent);
+            // Release 0.3.0 accepted any text as a beneficiary, and a file can have only an account.
+            let is_paid_by_file = self.directory.config.console.pays_by_file
+                && finding != Some(PayoutFinding::Sent)
+                && beneficiary.parse::<Beneficiary>().is_ok();
             let (paid_ms, payer) = match finding {
                 Some(PayoutFinding::Sent) => (payout.created_ms, UNKNOWN_TEXT),
                 // By a wrong clock, the payout would be in a period that is already exported, or in a distant one.
