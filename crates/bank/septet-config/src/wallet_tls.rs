@@ -2,8 +2,9 @@
 
 use crate::{BankLayout, DescriptorFile, TlsConfig, create_bank, files};
 use anyhow::Result;
+use p256::ecdsa::{self, signature::Signer};
 use rand::CryptoRng;
-use rcgen::{CertificateParams, KeyPair};
+use rcgen::{CertificateParams, KeyPair, PublicKeyData, SignatureAlgorithm, SigningKey};
 use std::{collections::BTreeSet, path::Path};
 use zeroize::Zeroizing;
 
@@ -15,17 +16,45 @@ const P256_KEY_PREFIX: &[u8] = b"\x30\x41\x02\x01\x00\x30\x13\x06\x07\x2a\x86\x4
 
 /// Every session of a wallet is a full handshake, and P-256 is the fastest curve that all TLS clients accept.
 ///
-/// `rcgen` takes no random generator, which the machines of a benchmark need in order to derive the same key.
-fn generate_key(rng: &mut impl CryptoRng) -> Result<KeyPair> {
-    let mut encoding = Zeroizing::new([P256_KEY_PREFIX, &[0; 32]].concat());
-    rng.fill_bytes(&mut encoding[P256_KEY_PREFIX.len()..]);
-    Ok(KeyPair::try_from(encoding.as_slice())?)
+/// The machines of a benchmark must derive the same certificates, because genesis has a hash of them. `rcgen` takes no
+/// random generator for a key or for a signature's nonce, so this key signs with the nonce of RFC 6979.
+struct DeterministicKey {
+    key_pair: Zeroizing<KeyPair>,
+    signer: ecdsa::SigningKey,
 }
 
-/// Returns a self-signed certificate for `hosts` and its private key, both as PEM.
+impl DeterministicKey {
+    fn generate(rng: &mut impl CryptoRng) -> Result<Self> {
+        let mut encoding = Zeroizing::new([P256_KEY_PREFIX, &[0; 32]].concat());
+        rng.fill_bytes(&mut encoding[P256_KEY_PREFIX.len()..]);
+        Ok(Self {
+            key_pair: Zeroizing::new(KeyPair::try_from(encoding.as_slice())?),
+            signer: ecdsa::SigningKey::from_slice(&encoding[P256_KEY_PREFIX.len()..])?,
+        })
+    }
+}
+
+impl PublicKeyData for DeterministicKey {
+    fn der_bytes(&self) -> &[u8] {
+        self.key_pair.der_bytes()
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        self.key_pair.algorithm()
+    }
+}
+
+impl SigningKey for DeterministicKey {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rcgen::Error> {
+        let signature: ecdsa::Signature = self.signer.sign(message);
+        Ok(signature.to_der().as_bytes().to_vec())
+    }
+}
+
+/// Returns a self-signed certificate for `hosts` and its private key, both as PEM. Equal arguments give equal results.
 pub fn generate_certificate(hosts: Vec<String>, rng: &mut impl CryptoRng) -> Result<(String, Zeroizing<String>)> {
-    let key = Zeroizing::new(generate_key(rng)?);
-    Ok((CertificateParams::new(hosts)?.self_signed(&*key)?.pem(), Zeroizing::new(key.serialize_pem())))
+    let key = DeterministicKey::generate(rng)?;
+    Ok((CertificateParams::new(hosts)?.self_signed(&key)?.pem(), Zeroizing::new(key.key_pair.serialize_pem())))
 }
 
 /// Like [`create_bank`], and the workers serve wallets with TLS under a new self-signed certificate.

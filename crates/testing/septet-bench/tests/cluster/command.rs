@@ -66,7 +66,7 @@ async fn drives_prepared_banks_from_two_generators_with_both_proof_sources() {
 }
 
 #[tokio::test]
-async fn prepares_one_service_for_each_relay_and_mailbox_option() {
+async fn prepares_equal_ledgers_with_any_number_of_remote_services() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     std::fs::write(path.join("workload.toml"), format_workload(2, 5, "")).unwrap();
@@ -74,15 +74,16 @@ async fn prepares_one_service_for_each_relay_and_mailbox_option() {
     run_with_exit_code(path, format!("{prepare} --directory refused --relay 127.0.0.1"), 2).await;
 
     let list_options = |option, numbers: std::ops::Range<u8>| -> String {
-        numbers.map(|number| format!("--{option} 127.0.0.{number} ")).collect()
+        numbers.map(|number| format!("--{option} 192.0.2.{number} ")).collect()
     };
     let options = list_options("relay", 1..4) + &list_options("mailbox", 4..8);
-    run_command(path, format!("{prepare} --directory banks {options}")).await;
+    let identity = run_command(path, format!("{prepare} --directory banks {options}")).await;
+    assert_eq!(run_command(path, format!("{prepare} --directory copy {options}")).await, identity);
     let devnet = Devnet::open(&path.join("banks")).unwrap();
     let Some(DirectoryProof::Genesis(entries)) = &devnet.network.directory else { panic!("genesis has no directory") };
     assert_eq!([entries.relays.len(), entries.hosts.len()], [3, 4]);
     let services = devnet.list_services().unwrap();
     let actual = Vec::from_iter(services.iter().map(|service| format!("{} {}", service.name, service.address.ip())));
     let names = ["relay-1", "relay-2", "relay-3", "host-1", "host-2", "host-3", "host-4"];
-    assert_eq!(actual, Vec::from_iter((1..).zip(names).map(|(number, name)| format!("{name} 127.0.0.{number}"))));
+    assert_eq!(actual, Vec::from_iter((1..).zip(names).map(|(number, name)| format!("{name} 192.0.2.{number}"))));
 }
