@@ -66,6 +66,24 @@ async fn submits_nothing_while_frozen_and_reports_a_later_commit() {
     assert_eq!((&report["balance"]["available"], &report["balance"]["pending"]), (&json!("8.00"), &json!("0.00")));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restores_an_id_that_a_paid_request_got_during_a_freeze() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
+    let [first_request, second_request] = [payee.create_request("2", "").await, payee.create_request("2", "").await];
+    let payment = payer.run_command(&["pay", &first_request]).await;
+    payer.sync_balance().await;
+    let freeze = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [payer.get_address().account_id]);
+    let order_id = commit_order(&network.devnet, &freeze).await;
+    network.wait_for_all_banks().await;
+    network.wait_for_freeze_root().await;
+    payer.run_command(&["pay", &first_request, "--id", "rent"]).await;
+    payer.restore_from_seed().await;
+    lift_freeze(&network, order_id).await;
+    payer.sync_balance().await;
+    assert_eq!(payer.run_command(&["pay", &second_request, "--id", "rent"]).await["reference"], payment["reference"]);
+}
+
 /// Returns the result of [`interrupt_withdrawal`] once the attempt has expired.
 ///
 /// Banks have seen the nullifiers of an attempt that no new proof followed, so they can guess its account.

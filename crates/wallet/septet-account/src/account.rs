@@ -324,6 +324,11 @@ impl Account {
         Step::run_query(reader, 0, |step| paid_ids::has_caller_key(step, id.get_caller_key()))
     }
 
+    /// Returns whether the wallet has aliases or markers that the ledger lacks. Its snapshot names them.
+    pub fn has_unrecorded_aliases(&self) -> bool {
+        self.payments.list_unrecorded_aliases().len() > 0
+    }
+
     /// Lists the committed payments of `group`. An old copy knows them all after its first [`crate::Event::Synced`].
     pub fn list_group_payments(
         &self,
@@ -415,10 +420,9 @@ impl Account {
                 self.payments.queue_unnamed(step, instruction, get_ledger_prefix(&self.identity.ledger.id), funds);
             }
             Input::Acknowledge(id) => self.payments.acknowledge_payment(step, id),
-            // A marker is an alias without a payment.
             Input::RecordMarker(id) => {
-                if paid_ids::add_alias(step, id) {
-                    self.payments.add_unrecorded_alias(step, id);
+                if paid_ids::add_alias(step, id.to_marker()) {
+                    self.payments.add_unrecorded_alias(step, id.to_marker());
                 }
             }
             Input::Cancel(id) => {

@@ -69,6 +69,11 @@ impl PaymentId {
         self.get_request_key() == other.get_request_key() && self != other
     }
 
+    /// Returns the alias that records this id as a marker. No payment has its two equal keys.
+    pub(crate) fn to_marker(self) -> Self {
+        Self::from_keys(self.get_caller_key(), self.get_caller_key())
+    }
+
     /// Returns the key that identifies the caller's name for the payment.
     pub fn get_caller_key(self) -> [u8; 8] {
         self.to_keys()[1]

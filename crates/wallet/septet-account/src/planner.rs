@@ -42,11 +42,7 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
         return;
     }
     for subaccount in list_idle_subaccounts(account) {
-        let is_free = |&alias: &PaymentId| {
-            account.chains.find_attempt(|attempt| attempt.action == Action::RecordAlias(alias)).is_none()
-        };
-        let alias = account.payments.list_unrecorded_aliases().find(is_free);
-        if let Some(alias) = alias {
+        if let Some(alias) = select_alias(account, step) {
             start_attempt(account, step, subaccount, (Action::RecordAlias(alias), None), Vec::new());
         } else if account.notes.list_free().len() >= SWEEP_NOTE_COUNT {
             // Fewer notes wait for later payments, each of which absorbs one at no cost.
@@ -55,6 +51,21 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
         }
     }
     plan_due_absorption(account, step);
+}
+
+/// Returns an unrecorded alias that no attempt has. It drops those of a snapshot whose payments a restart has lost,
+/// because the ledger would refuse a later payment with such a name.
+fn select_alias(account: &mut Account, step: &mut Step) -> Option<PaymentId> {
+    loop {
+        let is_free = |&alias: &PaymentId| {
+            account.chains.find_attempt(|attempt| attempt.action == Action::RecordAlias(alias)).is_none()
+        };
+        let alias = account.payments.list_unrecorded_aliases().find(is_free)?;
+        if alias == alias.to_marker() || paid_ids::find_by_request_key(step, alias.get_request_key()).is_some() {
+            return Some(alias);
+        }
+        account.payments.remove_unrecorded_alias(step, alias);
+    }
 }
 
 /// The import follows the last flagged note. A frozen account cannot spend those, and imports so that payments can fail.

@@ -2,13 +2,13 @@
 //!
 //! A snapshot only names ledger data, which a wallet then reads. An old one therefore costs reads, and credits nothing twice.
 
-use crate::Account;
 use crate::jobs::{Job, JobId};
 use crate::notes::PositionUse;
 use crate::notices::{AnnouncedPayment, watch_payment};
 use crate::receiving::Reception;
 use crate::records::{FORMAT_VERSION, IndexKey};
 use crate::step::Step;
+use crate::{Account, PaymentId, paid_ids, scan};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::Amount;
 use septet_crypto::encoding::{decode_versioned, encode_versioned};
@@ -24,6 +24,8 @@ pub(crate) struct Snapshot {
     sequences: Vec<Sequence>,
     announced_payments: Vec<AnnouncedPayment>,
     may_lack_payments: bool,
+    /// The aliases and the markers that the ledger lacks, as it does during a freeze.
+    aliases: Vec<PaymentId>,
 }
 
 impl Account {
@@ -37,6 +39,7 @@ impl Account {
             sequences: Vec::new(),
             announced_payments: Vec::new(),
             may_lack_payments: self.progress.may_lack_payments,
+            aliases: Vec::new(),
         };
         for id in self.jobs.list_reads().take(max_bytes) {
             match id {
@@ -47,6 +50,9 @@ impl Account {
         }
         // A flood of notices must not keep the mailbox full.
         let free_bytes = max_bytes.checked_sub(encode_versioned(FORMAT_VERSION, &snapshot).len())?;
+        // Aliases get at most half of the rest, so that they leave room for notices.
+        snapshot.aliases.extend(self.payments.list_unrecorded_aliases().take(free_bytes / 2 / size_of::<PaymentId>()));
+        let free_bytes = free_bytes - size_of_val(snapshot.aliases.as_slice());
         let mut payments = self.notices.list_payments();
         snapshot.announced_payments.extend(payments.by_ref().take(free_bytes / ANNOUNCED_PAYMENT_BYTES));
         snapshot.may_lack_payments |= payments.next().is_some();
@@ -75,5 +81,16 @@ pub(crate) fn merge_snapshot(account: &mut Account, step: &mut Step, bytes: &[u8
     }
     for payment in snapshot.announced_payments {
         watch_payment(account, step, payment, None);
+    }
+    snapshot.aliases.into_iter().for_each(|alias| merge_alias(account, step, alias));
+}
+
+/// Takes over an alias unless its name is in use here. A scan must find its payment before the wallet records it.
+fn merge_alias(account: &mut Account, step: &mut Step, alias: PaymentId) {
+    let name = alias.get_caller_key();
+    if !paid_ids::has_caller_key(step, name) && account.payments.list_by_key(name).next().is_none() {
+        paid_ids::add_alias(step, alias);
+        account.payments.add_unrecorded_alias(step, alias);
+        scan::mark_behind(account);
     }
 }

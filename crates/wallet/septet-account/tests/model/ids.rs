@@ -371,7 +371,60 @@ fn name_request_while_frozen(world: &mut World) -> PaymentId {
     create_id(1)
 }
 
-/// A frozen account can write nothing to the ledger.
+/// The snapshot precedes or follows the scan. The second restore has only the ledger.
+#[test]
+fn restores_a_name_that_was_given_during_a_freeze_from_a_snapshot() {
+    for scans_first in [false, true] {
+        let mut world = create_world(Settings::default(), 100);
+        let id = name_request_while_frozen(&mut world);
+        let mut snapshot = world.get_account(PAYER).create_snapshot(1_000);
+        for number in [1, 2] {
+            restore_wallet(&mut world, PAYER);
+            if scans_first {
+                world.run_until_idle();
+            }
+            world.wallets[PAYER].inputs.extend(snapshot.take().map(Input::MergeSnapshot));
+            world.run_until_idle();
+            let instruction = pay_request(&world.create_request(1, number, 5, u64::MAX)).with_id(id);
+            assert_eq!(run_payments(&mut world, PAYER, vec![instruction]), [Ok(5)]);
+            assert_eq!(count_payments(&world), 1, "restore {number}, {scans_first}");
+        }
+    }
+}
+
+/// The ledger accepts a name once, so an alias of the lost payment would keep that name from ever being paid.
+#[test]
+fn ignores_the_alias_of_a_lost_payment_in_a_snapshot() {
+    let mut world = create_world(SHOP, 100);
+    let earlier_ledger = world.ledger.clone();
+    let id = name_request_while_frozen(&mut world);
+    let snapshot = world.get_account(PAYER).create_snapshot(1_000).unwrap();
+    world.lose_blocks(&earlier_ledger);
+    restore_wallet(&mut world, PAYER);
+    world.read_mailbox(PAYER);
+    world.wallets[PAYER].inputs.push(Input::MergeSnapshot(snapshot));
+    world.run_until_idle();
+    let instruction = pay_request(&world.create_request(1, 1, 7, u64::MAX)).with_id(id);
+    assert_eq!(run_payments(&mut world, PAYER, vec![instruction]), [Ok(7)]);
+    assert_eq!(world.get_balance(PAYER).job_count, 0);
+}
+
+#[test]
+fn finds_a_marker_after_a_restore_and_lost_blocks() {
+    let mut world = create_world(SHOP, 100);
+    let earlier_ledger = world.ledger.clone();
+    world.wallets[PAYER].inputs.push(Input::RecordMarker(create_id(1)));
+    world.run_until_idle();
+    world.lose_blocks(&earlier_ledger);
+    world.run_until_idle();
+    restore_wallet(&mut world, PAYER);
+    world.run_until_idle();
+    let has_marker = |number| world.get_account(PAYER).has_marker(&world.wallets[PAYER].disk, create_id(number));
+    assert_eq!([1, 2].map(|number| has_marker(number).unwrap()), [true, false]);
+    world.check_final_state();
+}
+
+/// A frozen account can write nothing to the ledger, and here no host has its snapshot.
 #[test]
 #[should_panic(expected = "the name is paid again")]
 fn known_issue_restore_knows_a_name_that_was_given_during_a_freeze() {

@@ -164,7 +164,10 @@ impl Wallet {
             let failure_count = self.engine.get_failure_count();
             let mut outcomes = self.queue_payments(vec![instruction.id], to_input(instruction.clone())).await?;
             match self.receive_outcome(&mut outcomes, failure_count).await?.1 {
-                Outcome::Paid(paid) => return Ok(*paid),
+                Outcome::Paid(paid) => {
+                    Box::pin(self.store_frozen_aliases()).await;
+                    return Ok(*paid);
+                }
                 // That was the end of an earlier command's attempt, and this command asks for the payment again.
                 Outcome::Failed(Failure::AnchorExpired | Failure::Lost) => {}
                 Outcome::Failed(failure) => return Err(self.describe_failure(failure, instruction.amount.into())),
@@ -205,6 +208,7 @@ impl Wallet {
     pub async fn pay_batch(&self, batch_name: &str, instructions: Vec<Instruction>, is_confirmed: bool) -> BatchReport {
         let mut rows = vec![None; instructions.len()];
         let error = self.pay_rows(batch_name.to_owned(), instructions, is_confirmed, &mut rows).await.err();
+        Box::pin(self.store_frozen_aliases()).await;
         BatchReport { rows, error }
     }
 

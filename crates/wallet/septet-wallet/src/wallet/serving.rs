@@ -106,7 +106,12 @@ impl Wallet {
     /// Stores `id`, which no payment uses, and later records it on the ledger in an operation that pays nothing, so that
     /// every copy of the wallet finds it. The wallet must have synced once.
     pub async fn record_marker(&self, id: PaymentId) -> Result<()> {
-        self.apply_input(Input::RecordMarker(id)).await
+        let prepare = move |draft: &mut Draft<'_>| {
+            draft.store.state.is_snapshot_outdated = true;
+            draft.inputs.push(Input::RecordMarker(id));
+            Ok(())
+        };
+        self.engine.run_command(Vec::new(), prepare).await
     }
 
     /// Returns for each of `ids` whether a copy has passed it to [`Self::record_marker`], as of the last sync.

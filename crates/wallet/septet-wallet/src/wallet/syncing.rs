@@ -166,6 +166,19 @@ impl Wallet {
         self.engine.run_command(Vec::new(), finish).await
     }
 
+    /// Tries to store a snapshot if a freeze keeps aliases from the ledger, so that a restore has them.
+    pub(super) async fn store_frozen_aliases(&self) {
+        let request_snapshot = |draft: &mut Draft<'_>| {
+            let has_aliases = draft.store.account.as_ref().is_some_and(Account::has_unrecorded_aliases);
+            draft.store.state.is_snapshot_outdated |= has_aliases;
+            Ok(has_aliases)
+        };
+        if self.get_status().is_frozen && self.engine.run_command(Vec::new(), request_snapshot).await == Ok(true) {
+            // The next sync repeats a failed attempt.
+            timeout(self.get_background_timeout(), self.store_snapshot()).await.ok();
+        }
+    }
+
     async fn receive_public_notes(&self, is_full: bool) -> Result<()> {
         let asks_hosts = !is_full && self.get_status().is_registered;
         self.receive_mail(|| self.engine.network.find_public_notes(asks_hosts)).await?;

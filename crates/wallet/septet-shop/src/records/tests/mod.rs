@@ -201,6 +201,21 @@ fn attributes_no_payment_of_another_request_with_the_same_tag() {
     assert_eq!(insert_payments(connection, &payments).unwrap(), [None, None, Some("sale".into()), Some("sale".into())]);
 }
 
+/// Another copy of an earlier version has issued a request with the same tag, amount and memo, and a later expiry. Its
+/// payer, of version 0.2.0, sends no fingerprint.
+#[test]
+#[should_panic(expected = "the other request's payment counts for this one")]
+fn known_issue_attributes_no_payment_of_an_equal_request_without_a_fingerprint() {
+    let connection = &create_connection();
+    connection.execute("UPDATE requests SET is_recorded = 0", []).unwrap();
+    let payment = ReceivedPayment { request_fingerprint: None, ..create_payment(1, 1, 100) };
+    assert_eq!(
+        insert_payment(connection, &payment, 0).unwrap(),
+        None,
+        "the other request's payment counts for this one"
+    );
+}
+
 #[tokio::test]
 async fn converts_schema_version_1() {
     let directory = tempfile::tempdir().unwrap();
