@@ -54,3 +54,14 @@ One run with 400 sales at 20 sales/s had a median of 10 ms, a 99th percentile of
 near 280. The 99th percentile therefore missed the target in that run, and is not verified on an idle machine. The waiting call is answered before the shop's transaction is synced, and the webhook after it.
 
 `standardwebhooks` 1.4.2 from PyPI, the specification's own library, computed the unit test's expected signature, and verifies each webhook that the browser test reads.
+
+## Review
+
+A model that had not written this code read it, and ran a shop with odd input: twelve pairs of TLS files, token ids, paths and queries, a receiver that redirects, and a cancelled request that is paid.
+
+| Find | Result |
+|---|---|
+| An undelivered `refund.failed` was sent after the `refund.paid` of the same id, since new events precede postponed ones | Fixed. It is deleted when the transfer is pending again or paid. An attempt in flight can still arrive late |
+| A call that waited for a request returned `expired` only at the end of `wait_seconds`: after 20 s for a request of 2 s | Fixed |
+| A token with the id `.` or `..` could not be revoked with `curl`, which normalizes the path | Such an id is refused |
+| A certificate file that is empty, is in DER or starts with a byte order mark is refused with "peer sent no certificates" | Not changed. The message names the file, but not the cause |

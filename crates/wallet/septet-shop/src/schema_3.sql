@@ -78,7 +78,8 @@ CREATE TABLE revoked_tokens (hash BLOB PRIMARY KEY) STRICT;
 -- The webhook events that the receiver has not acknowledged.
 CREATE TABLE events (
     id TEXT PRIMARY KEY,
-    -- The reference of the payment, or the URI of the request, that the event reports as paid.
+    -- The reference of the payment, or the URI of the request, that the event reports as paid, or the kind and the id of a
+    -- failed transfer.
     subject TEXT,
     body TEXT NOT NULL,
     failure_count INTEGER NOT NULL DEFAULT 0,

@@ -19,7 +19,7 @@ use septet_crypto::{Amount, Note};
 use septet_ledger::{OutputNote, ProvenOperation};
 use septet_wallet::{Instruction, PaymentId, PaymentRequest};
 use serde_json::{Value, json};
-use std::{collections::HashSet, fs, process::Stdio, sync::Arc};
+use std::{collections::HashSet, fs, process::Stdio, sync::Arc, time::Instant};
 use tokio::io::{AsyncBufReadExt as _, BufReader};
 use tokio::process::{Child, Command};
 use tokio::sync::Notify;
@@ -159,6 +159,20 @@ async fn check_refusals(shop: &Shop) {
         assert_eq!(shop.put_object("requests/invalid", &body).await["code"], "invalid_input", "{body}");
     }
     assert_eq!(shop.get_object("requests/invalid").await["code"], "not_found");
+    let call = shop.create_call(Method::POST, "tokens").body(r#"{"id": "..", "scopes": ["sell"]}"#);
+    assert_eq!(shop.send_call(call).await["code"], "invalid_input");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ends_a_wait_when_its_request_expires() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 0).await;
+    let shop = Shop::start(&merchant).await;
+    shop.wait_for_sync().await;
+    shop.put_object("requests/1", &json!({ "minor_units": 1, "expires_in_seconds": 3 })).await;
+    let start = Instant::now();
+    assert_eq!(shop.wait_for_status("requests/1").await["status"], "expired");
+    assert!(start.elapsed().as_secs() < 120, "the call has waited for all of wait_seconds");
 }
 
 /// Sells for 5.00 to `customer`, and returns the terms of a refund of 2.00.

@@ -67,6 +67,7 @@ async fn keeps_tokens_revoked_in_an_old_copy() {
     // The operator replaces the main token, which the old copy has too.
     let token_path = merchant.get_path("septet-wallet/shop-token");
     fs::remove_file(&token_path).unwrap();
+    network.wait_for_all_banks().await;
     let note_count = network.get_checkpoint().await.note_count;
     let shop = Shop::start(&merchant).await;
     wait_for_operation(&network, note_count).await;

@@ -75,6 +75,12 @@ pub async fn check_access(State(shop): ShopState, mut request: Request, next: Ne
 )]
 pub async fn create_token(State(shop): ShopState, Body(token): Body<Token>) -> Result<Json<CreatedToken>> {
     check_id(&token.id)?;
+    if matches!(token.id.as_str(), "." | "..") {
+        return Err(create_input_error(format_args!(
+            "the id is {:?}, which no URL can name to revoke the token",
+            token.id
+        )));
+    }
     if token.scopes.is_empty() {
         return Err(create_input_error("scopes is empty, expected some of sell, read, refund and withdraw"));
     }

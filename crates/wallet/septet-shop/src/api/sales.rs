@@ -24,6 +24,8 @@ use crate::{
 
 /// The longest time for which a call waits until the payments that were stored before it are listed.
 const LISTING_TIMEOUT: Duration = Duration::from_secs(15);
+/// A call that waits for an open request reads it at this interval once it is due to expire.
+const EXPIRY_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_PAGE_SIZE: usize = 1000;
 
 /// Issues a payment request. Repeating the call returns the same request.
@@ -69,7 +71,15 @@ pub async fn wait_for_request(shop: &Shop, id: &str, timeout: Duration) -> Resul
         if has_ended || subscription.has_expired() {
             return Ok(request);
         }
-        if let Some(paid_request) = subscription.wait_for_change().await? {
+        // No topic announces an expiry, which follows the first search at the banks after that time.
+        let expiry_delay = match request.status {
+            RequestStatus::Open => {
+                Duration::from_millis(request.expiry_time_ms.saturating_sub(shop.estimate_ledger_time_ms()))
+            }
+            _ => timeout,
+        };
+        let change = tokio::time::timeout(expiry_delay + EXPIRY_POLL_INTERVAL, subscription.wait_for_change());
+        if let Some(paid_request) = change.await.unwrap_or(Ok(None))? {
             return Ok(paid_request);
         }
     }

@@ -35,7 +35,7 @@ fn is_enabled(connection: &Connection) -> Result<bool> {
     load_cursor(connection).map(|WebhookSwitch(is_enabled)| is_enabled)
 }
 
-/// Stores an event whose id is derived from `key`. `subject` names the fact that a restart of the ledger can undo.
+/// Stores an event whose id is derived from `key`. `subject` names the fact that can become untrue.
 fn insert_event(
     connection: &Connection,
     key: &impl BorshSerialize,
@@ -93,9 +93,15 @@ pub fn report_lost_payment(connection: &Connection, payment: PaymentEvent) -> Re
     insert_event(connection, &("payment.lost", &reference, time_ms), None, time_ms, EventData::PaymentLost(payment))
 }
 
-/// Reports that `transfer` was paid or has failed at `time_ms`.
+/// Returns the subject of the event that reports the failure of `transfer`.
+pub fn format_failure_subject(transfer: &Transfer) -> String {
+    format!("{}/{}", transfer.get_kind().get_name(), transfer.id)
+}
+
+/// Reports that `transfer` was paid or has failed at `time_ms`, in place of an earlier failure that is undelivered.
 pub fn report_transfer(connection: &Connection, transfer: Transfer, time_ms: u64) -> Result<()> {
-    let reference = transfer.reference.clone();
+    let (reference, failure_subject) = (transfer.reference.clone(), format_failure_subject(&transfer));
+    delete_events(connection, &failure_subject)?;
     // A transfer can fail repeatedly for one cause, so each failure has a random id.
     let nonce = reference.is_none().then(rand::random::<u128>);
     let data = match (transfer.request_id.is_some(), reference.is_some()) {
@@ -104,7 +110,13 @@ pub fn report_transfer(connection: &Connection, transfer: Transfer, time_ms: u64
         (false, true) => EventData::WithdrawalPaid(transfer),
         (false, false) => EventData::WithdrawalFailed(transfer),
     };
-    insert_event(connection, &("transfer", &reference, time_ms, nonce), reference.as_deref(), time_ms, data)
+    insert_event(
+        connection,
+        &("transfer", &reference, time_ms, nonce),
+        Some(reference.as_ref().unwrap_or(&failure_subject)),
+        time_ms,
+        data,
+    )
 }
 
 /// Returns the `limit` events that are due first. New events precede those that have failed.

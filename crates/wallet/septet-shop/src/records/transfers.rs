@@ -5,7 +5,11 @@ use std::time::SystemTime;
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_wallet::{Destination, Instruction, PaymentGroup, PaymentId, PaymentRequest, SentPayment};
 
-use super::{events::report_transfer, refunds::check_refund, requests::load_request};
+use super::{
+    events::{delete_events, format_failure_subject, report_transfer},
+    refunds::check_refund,
+    requests::load_request,
+};
 use crate::{
     error::{ErrorCode, Result},
     model::{Failure, Transfer, TransferStatus},
@@ -146,6 +150,7 @@ pub fn insert_transfer(connection: &Connection, transfer: Transfer) -> Result<Tr
     let values =
         (kind.get_name(), id, minor_units, payee, request_id, is_confirmed, first_key, second_key, token_hashes);
     connection.prepare_cached(sql)?.execute(values)?;
+    delete_events(connection, &format_failure_subject(&transfer))?;
     Ok(transfer)
 }
 

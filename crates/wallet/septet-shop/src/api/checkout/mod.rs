@@ -23,7 +23,7 @@ use crate::{
     state::Shop,
 };
 
-/// The longest wait of a status call, and so the delay until an open page shows an expiry or a partial payment.
+/// The longest wait of a status call, and so the delay until an open page shows a partial payment.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
     base-uri 'none'; form-action 'none'; frame-ancestors 'none'";

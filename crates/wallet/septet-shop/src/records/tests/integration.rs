@@ -108,16 +108,41 @@ fn reports_each_end_of_a_transfer_once() {
     insert_payments(connection, &[create_payment(1, 1, 100)]).unwrap();
     enable_events(connection).unwrap();
     let refund = Transfer::new("a".into(), 10, create_request(10).to_string(), Some("sale".into()));
+    let mut events = Vec::new();
     for _ in 0..2 {
         insert_transfer(connection, refund.clone()).unwrap();
         (0..2).for_each(|_| fail_transfer(connection, &refund, &Failure::new("insufficient_funds", "")).unwrap());
+        events.extend(take_events(connection));
     }
     insert_transfer(connection, refund.clone()).unwrap();
     let payment = create_refund_payment(refund.derive_payment_id(), 2, 10, PaymentLabel::Unmarked);
     (0..2).for_each(|_| drop(settle_transfer(connection, &payment).unwrap()));
-    let events = take_events(connection);
+    events.extend(take_events(connection));
     assert_eq!(list_types(&events), ["refund.failed", "refund.failed", "refund.paid"]);
+    assert_ne!(events[0].0, events[1].0);
     assert_eq!(events[2].1["timestamp"], "1970-01-01T00:00:00.002Z");
+}
+
+/// A postponed event follows every new one, so the receiver would end with a failure of a paid refund.
+#[test]
+fn withdraws_the_undelivered_failure_of_a_transfer_that_is_pending_or_paid() {
+    for is_repeated in [false, true] {
+        let connection = &create_connection();
+        insert_payments(connection, &[create_payment(1, 1, 100)]).unwrap();
+        enable_events(connection).unwrap();
+        let refund = Transfer::new("a".into(), 10, create_request(10).to_string(), Some("sale".into()));
+        for transfer in [&refund, &Transfer::new("a".into(), 10, "payee".into(), None)] {
+            insert_transfer(connection, transfer.clone()).unwrap();
+            fail_transfer(connection, transfer, &Failure::new("insufficient_funds", "")).unwrap();
+        }
+        if is_repeated {
+            insert_transfer(connection, refund.clone()).unwrap();
+            assert_eq!(count_pending_events(connection).unwrap(), 1);
+        }
+        let label = PaymentLabel::Group(PaymentGroup::from_sale(&create_request(100).to_string()));
+        settle_transfer(connection, &create_refund_payment(refund.derive_payment_id(), 2, 10, label)).unwrap();
+        assert_eq!(list_types(&take_events(connection)), ["withdrawal.failed", "refund.paid"]);
+    }
 }
 
 #[test]
