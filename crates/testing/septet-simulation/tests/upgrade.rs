@@ -96,9 +96,20 @@ impl Hooks for FixedCertificate {
     }
 }
 
-/// All banks return to earlier disks, which leaves no link, as a restart under release 0.3.0 did.
 #[test]
 fn ignores_the_certificate_of_a_block_that_was_lost_without_a_link() -> Result<()> {
+    show_lost_certificate(0)
+}
+
+#[test]
+#[should_panic(expected = "the validator has halted: cannot record the certified checkpoint")]
+fn known_issue_ignores_the_lost_certificate_of_fast_clocks() {
+    show_lost_certificate(60_000).unwrap();
+}
+
+/// All banks return to earlier disks, which leaves no link, as a restart under release 0.3.0 did.
+/// Their clocks are ahead by `clock_offset_ms` while they make the lost blocks.
+fn show_lost_certificate(clock_offset_ms: i64) -> Result<()> {
     FIRST_RULE_VERSION.get_or_init(|| RuleVersion::V1);
     let summary = run_simulation(0, InitialState::KeyGenerated, async |cluster, _| {
         let fetch_certificate = async || {
@@ -107,10 +118,12 @@ fn ignores_the_certificate_of_a_block_that_was_lost_without_a_link() -> Result<(
         };
         cluster.wait_until_ready(&BankId::ALL).await?;
         let images = cluster.copy_disks();
+        BankId::ALL.into_iter().for_each(|bank| cluster.set_clock_offset(bank, clock_offset_ms));
         cluster.context.sleep(Duration::from_secs(10)).await;
         let lost = Arc::new(fetch_certificate().await?);
         cluster.crash_banks(&BankId::ALL, CrashKind::Kill);
         cluster.replace_disks(&BankId::ALL, &images);
+        BankId::ALL.into_iter().for_each(|bank| cluster.set_clock_offset(bank, 0));
         cluster.reset_served_height();
         // Every bank may sign a second block at the heights of the lost ones.
         BankId::ALL.into_iter().for_each(|bank| cluster.set_hooks(bank, Arc::new(())));
