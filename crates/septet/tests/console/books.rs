@@ -301,7 +301,7 @@ async fn agrees_to_the_cent_after_faults_and_restores() {
 }
 
 /// Returns the `MsgId` and the references of the pain.001 file of a period, once block time has passed `end_ms`.
-async fn read_payout_file(
+pub async fn read_payout_file(
     consoles: &Consoles,
     start_ms: u64,
     end_ms: u64,
@@ -314,7 +314,7 @@ async fn read_payout_file(
 }
 
 /// Returns a time that is after all earlier payouts of bank 1, and not after any later one.
-async fn wait_for_period_end(consoles: &Consoles) -> u64 {
+pub async fn wait_for_period_end(consoles: &Consoles) -> u64 {
     let end_ms = get_report(consoles, 1, None).await.time_ms.max(get_time_ms()) + 1;
     wait_until("the period has ended", async || get_report(consoles, 1, None).await.time_ms >= end_ms).await;
     end_ms

@@ -227,6 +227,33 @@ async fn revives_no_request_that_was_decided_under_a_lost_result_key() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn exports_no_payout_again_whose_file_was_anchored_under_a_lost_result_key() {
+    use crate::books::{read_payout_file, wait_for_period_end};
+    let mut consoles = Consoles::start_with_options(|options| {
+        options.parameters = Some(&TEST_PARAMETERS);
+        options.layouts[0].config.console.pays_by_file = true;
+    })
+    .await;
+    let [first, second] = crate::payouts::create_claims(&consoles, ["1", "1"]).await;
+    consoles.get_maker(1).pay_out_withdrawal(&first).await.unwrap();
+    let first_end_ms = wait_for_period_end(&consoles).await;
+    let first_file = read_payout_file(&consoles, 1, first_end_ms).await.unwrap();
+    consoles.get_maker(1).pay_out_withdrawal(&second).await.unwrap();
+    let end_ms = wait_for_period_end(&consoles).await;
+    create_backup(&consoles, "backup");
+    let export_file = async |consoles: &Consoles| {
+        assert_eq!(read_payout_file(consoles, first_end_ms, end_ms).await.unwrap().1, [second.reference]);
+    };
+    lose_later_result_key(&mut consoles, export_file).await;
+
+    assert_eq!(read_payout_file(&consoles, first_end_ms, end_ms + 1).await, Err(ErrorCode::NotFound));
+    assert_eq!(read_payout_file(&consoles, 1, first_end_ms).await, Ok(first_file));
+    let [payout] =
+        consoles.get_maker(1).list_open_payouts(&PageQuery::default()).await.unwrap().items.try_into().unwrap();
+    assert_eq!((payout.reference, payout.state), (second.reference, PayoutState::Uncertain));
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn restores_backup_under_staged_result_key() {
     let mut consoles = Consoles::start().await;
     let secrets = consoles.devnet.banks[0].secrets.clone();
