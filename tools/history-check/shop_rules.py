@@ -8,6 +8,22 @@ from history import History
 from ledger_format import parse_sequence
 
 
+def is_excess_refund(history: History, path: str) -> bool:
+    """Returns whether the refund at `path` has failed, and the paid refunds of its sale leave too little for it.
+
+    An old copy of the shop can accept such a refund before it knows the others.
+    """
+    statuses = {
+        event["path"].removeprefix("refunds/"): event["result"].get("status")
+        for event in history.events["shop_call"]
+        if event.get("is_final") and event["path"].startswith("refunds/")
+    }
+    intent = history.intents[path.removeprefix("refunds/")]
+    paid_intents = [history.intents[memo] for memo, status in statuses.items() if status == "paid"]
+    total = intent["amount"] + sum(item["amount"] for item in paid_intents if item["sale"] == intent["sale"])
+    return statuses.get(intent["memo"]) == "failed" and bool(total > history.intents[intent["sale"]]["amount"])
+
+
 def check_shop(history: History) -> None:
     states: dict[str, str | None] = {}
     store_times: dict[str, float] = {}
@@ -28,6 +44,7 @@ def check_shop(history: History) -> None:
         if event["status"] != 200:
             codes = ("excess_refund", "not_found") if kind == "refunds" else ("not_found",) * (path in lost_paths)
             is_expected = event["status"] == 503 or (path not in states and result["code"] in codes)
+            is_expected = is_expected or (result["code"] == "excess_refund" and is_excess_refund(history, path))
             history.require(is_expected, "unexpected_shop_error", f"{path}: {result}", event)
             continue
         if kind == "payments":
