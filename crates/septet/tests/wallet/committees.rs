@@ -1,12 +1,16 @@
 //! A wallet and the offline verifiers after changes of the committee.
 
-use crate::common::{EXECUTABLE, TIMEOUT, wait_until};
+use crate::common::{EXECUTABLE, TIMEOUT, retry_until_ok, wait_until};
+use crate::gateway::Behavior;
 use crate::network::Network;
 use crate::user::{User, get_text};
+use septet_api::{ErrorCode, reads::Table};
 use septet_config::files;
 use septet_crypto::{BankId, QUORUM};
 use septet_ledger::{CommitCertificate, CommitteeEpoch, NetworkFile, Role, WithChanges};
 use serde_json::Value;
+use std::time::Duration;
+use tokio::{sync::oneshot, time::sleep};
 
 /// The banks' operators, who keep their files in the directory of `user`.
 struct Operators<'a> {
@@ -106,4 +110,36 @@ async fn follows_changes_of_the_committee() {
         operators.assert_command_fails(&verification_with_chain, expected_text).await;
     }
     assert_eq!(operators.run_command(1, "audit ledger").await["checkpoint"]["committee_epoch"], 2);
+}
+
+/// Each receipt of an earlier committee takes several private reads, whose sum can exceed the timeout of a host's page.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn receives_receipts_of_an_earlier_committee_through_slow_banks() {
+    const TIMEOUT_SECONDS: u32 = 8;
+    const READ_DELAY: Duration = Duration::from_secs(2);
+    let mut network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    for memo in ["first", "second", "third"] {
+        payer.run_command(&["pay", &payee.create_request("1", memo).await]).await;
+    }
+    Operators { network: &network, user: &payer }.replace_member(1, "--keys consensus").await;
+    network.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+
+    payee.set_connection(None, TIMEOUT_SECONDS);
+    payee.gateways.set_policy(|exchange| match exchange.list_tables().first() {
+        // On a large ledger, no scan of the outputs can replace the hosts.
+        Some(Table::Outputs { .. }) => Behavior::Reject(ErrorCode::Unavailable),
+        Some(Table::Notes { .. }) => {
+            let (sender, receiver) = oneshot::channel();
+            tokio::spawn(async move {
+                sleep(READ_DELAY).await;
+                drop(sender);
+            });
+            Behavior::ForwardAfter(receiver)
+        }
+        _ => Behavior::Forward,
+    });
+    // A busy machine can make one request exceed the timeout, which fails only that sync.
+    let balance = retry_until_ok(async || payee.try_command(&["sync"]).await).await["balance"].take();
+    assert_eq!(balance["available"], "3.00");
 }

@@ -79,8 +79,12 @@ impl Network {
                 sleep(delay).await;
                 let wait_time = if is_periodic { Duration::ZERO } else { Duration::from_millis(MAX_WAIT_MS.into()) };
                 let start = Instant::now();
-                let mut page =
-                    network.read_consistently(|| network.read_page(&session, position, wait_time)).await.ok();
+                let read_page = || async {
+                    let mut page = network.read_page(&session, position, wait_time).await?;
+                    network.look_up_receipts(&mut page.mail).await?;
+                    Ok(page)
+                };
+                let mut page = network.read_consistently(read_page).await.ok();
                 if let Some(page) = &mut page {
                     // A sync beside the listener may have read and acknowledged the messages after `position`.
                     page.has_gap &=

@@ -15,11 +15,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures::{StreamExt as _, future::join_all, stream::FuturesUnordered};
 use septet_account::Input;
 use septet_crypto::encode;
-use septet_ledger::GatewayId;
+use septet_ledger::{GatewayId, Sequence};
 use septet_mailbox::{Cursor, MAX_SNAPSHOT_CONTENT_SIZE, OwnerKey, Snapshot};
 use septet_mailbox_client::OwnerSession;
 use septet_oblivious::get_time_ms;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, timeout, timeout_at};
 
 /// Payers can use an outdated directory for two days, so a host is read for this long after it has lost the mailbox.
@@ -56,6 +56,8 @@ pub struct Mail {
     pub has_other_copy: bool,
     /// The argument of [`Network::accept_mail`].
     pub progress: MailProgress,
+    /// The entries that receipts of an earlier committee name, until [`Network::look_up_receipts`] has read them.
+    pub(crate) unverified_sequences: BTreeSet<Sequence>,
 }
 
 /// How far the reads of a [`Mail`] have come.
@@ -89,6 +91,7 @@ struct MailboxRecord {
 impl Mail {
     fn append_mail(&mut self, other: Self) {
         self.inputs.extend(other.inputs);
+        self.unverified_sequences.extend(other.unverified_sequences);
         self.has_more |= other.has_more;
         self.has_other_copy |= other.has_other_copy;
         self.progress.mailboxes.extend(other.progress.mailboxes);
@@ -154,7 +157,10 @@ impl Network {
                     NetworkError::Unavailable(format!("no mailbox host answers, and the banks do not suffice: {cause}"))
                 })
             };
-            self.shared.read_with_fallback(PAGE_ALLOWANCE, |_| self.read_mailboxes(expects_snapshot), scan).await
+            let read_mailboxes = |_| self.read_mailboxes(expects_snapshot);
+            let mut mail = self.shared.read_with_fallback(PAGE_ALLOWANCE, read_mailboxes, scan).await?;
+            self.look_up_receipts(&mut mail).await?;
+            Ok(mail)
         })
         .await
     }

@@ -3,6 +3,7 @@
 use super::{Mail, MailboxPosition, SnapshotContent, gaps::AwaitedHost};
 use crate::witness::NoteCount;
 use crate::{Network, Result};
+use futures::future::try_join_all;
 use septet_account::{Input, VerifiedReceipt};
 use septet_crypto::{decode, encode};
 use septet_ledger::{CurrentCommittee, Height, Sequence};
@@ -37,12 +38,12 @@ pub(crate) struct PageRuns(BTreeMap<String, (BTreeSet<Sequence>, usize)>);
 
 impl PageRuns {
     /// Returns whether the wallet should read the next page, which the host claims to have if `has_more`.
-    fn continue_run(&mut self, host: &str, inputs: &[Input], has_more: bool) -> bool {
+    fn continue_run(&mut self, host: &str, mail: &Mail, has_more: bool) -> bool {
         let (mut sequences, mut fruitless_count) = self.0.remove(host).unwrap_or_default();
         let known_count = sequences.len();
-        sequences.extend(inputs.iter().filter_map(|input| match input {
+        sequences.extend(&mail.unverified_sequences);
+        sequences.extend(mail.inputs.iter().filter_map(|input| match input {
             Input::ReceiveReceipt(receipt) => Some(receipt.reference.sequence),
-            Input::Receive(delivery) => Some(delivery.reference.sequence),
             _ => None,
         }));
         fruitless_count += usize::from(sequences.len() == known_count);
@@ -79,12 +80,12 @@ impl Network {
             inbox.continuity == Continuity::Continued && inbox.snapshot_version >= position.snapshot_version;
         let has_gap = !is_continued && !mail.has_other_copy;
         for message in inbox.messages {
-            mail.inputs.extend(match message {
-                Message::Notice(notice) => self.convert_notice(notice),
-                Message::Receipt(receipt) => self.convert_receipt(&receipt).await?,
-            });
+            match message {
+                Message::Notice(notice) => mail.inputs.extend(self.convert_notice(notice)),
+                Message::Receipt(receipt) => self.add_receipt(&mut mail, &receipt).await?,
+            }
         }
-        mail.has_more = self.state.page_runs.lock().continue_run(host, &mail.inputs, inbox.has_more);
+        mail.has_more = self.state.page_runs.lock().continue_run(host, &mail, inbox.has_more);
         let position = MailboxPosition { cursor: inbox.cursor, snapshot_version };
         mail.progress.mailboxes.push((host.to_owned(), position));
         Ok(Page { host: host.to_owned(), mail, position, has_gap, awaited_host })
@@ -98,25 +99,36 @@ impl Network {
         Some(Input::ReceiveNotice { notice: notice.into(), expiry_ms })
     }
 
-    /// Returns `None` only if the receipt is certainly useless, since the wallet will not read it again.
-    async fn convert_receipt(&self, receipt: &Receipt) -> Result<Option<Input>> {
+    /// Omits `receipt` only if it is certainly useless, since the wallet will not read it again.
+    async fn add_receipt(&self, mail: &mut Mail, receipt: &Receipt) -> Result<()> {
         let (certificate, keys) = (&receipt.committed.certificate, &self.state.keys);
         let output = septet_ledger::execution::list_outputs(&receipt.committed.operation).pop();
-        let Some(output) = output.filter(|output| keys.decrypt_note(output).is_some()) else { return Ok(None) };
+        let Some(output) = output.filter(|output| keys.decrypt_note(output).is_some()) else { return Ok(()) };
         let is_current = || receipt.verify(&CurrentCommittee(self.shared.get_committees())).is_ok();
         if !is_current() {
             self.learn_committees_until(certificate.get_checkpoint().time_ms).await?;
             if !is_current() {
                 // The receipt of an earlier committee is only a reason to look for that entry at the banks.
-                if receipt.verify(&self.shared.get_committees()).is_err() {
-                    return Ok(None);
+                if receipt.verify(&self.shared.get_committees()).is_ok() {
+                    mail.unverified_sequences.insert(certificate.entry.sequence);
                 }
-                let delivery = self.locate_receipt(certificate.entry.sequence, &[], &[]).await?;
-                return Ok(delivery.map(|delivery| Input::Receive(delivery.into())));
+                return Ok(());
             }
         }
         let (reference, time_ms) = (certificate.entry.to_reference(), certificate.entry.time_ms);
-        Ok(Some(Input::ReceiveReceipt(VerifiedReceipt { reference, time_ms, output, receipt: encode(receipt) }.into())))
+        let receipt = VerifiedReceipt { reference, time_ms, output, receipt: encode(receipt) };
+        mail.inputs.push(Input::ReceiveReceipt(receipt.into()));
+        Ok(())
+    }
+
+    /// Replaces the `unverified_sequences` of `mail` by the outputs that the banks have for them.
+    ///
+    /// It must run outside any timeout of a host, because the number of the banks' reads depends on the page.
+    pub(super) async fn look_up_receipts(&self, mail: &mut Mail) -> Result<()> {
+        let sequences = std::mem::take(&mut mail.unverified_sequences).into_iter();
+        let deliveries = try_join_all(sequences.map(|sequence| self.locate_receipt(sequence, &[], &[]))).await?;
+        mail.inputs.extend(deliveries.into_iter().flatten().map(|delivery| Input::Receive(delivery.into())));
+        Ok(())
     }
 
     /// Returns once the wallet knows every committee change and restart up to block time `time_ms`, or up to now.
