@@ -73,3 +73,46 @@ This compares `7f5c4ace` with `c48464dd`. No rule was deleted: `supply_changed` 
 | `insufficient_funds` became an expected code of all wallet commands, but only that of `pay` is judged | A `sync`, `request` or `restore` with that error | Only `pay` may have it |
 | `unsettled_wallet` moved from both final reads to the one after `sync --scan` | A payment that stays pending, or a lifted freeze that stays visible, until a scan | It applies to all five reads |
 | `invalid_targets` silently ends a hold, a lift or a seizure | A console that refuses every hold | A refused hold needs an expired row. Refused lifts and seizures are still not judged |
+
+The last rule found two errors of the tool at once. Every urgent hold of two rows named one account twice, so a third of the urgent holds had never been entered. And a balance order for an
+account whose holds had expired was repeated until the timeout. The manual stated neither condition.
+
+## Runs of the history check
+
+These used the release build of `c48464dd` on an Intel Xeon (Emerald Rapids, 32 vCPUs, AVX-512 IFMA). Other builds and tests kept the load average at 100 to 730, so no time below says anything about an idle machine.
+
+```sh
+./run_history_check.py run-1 --seed 45 --rate 3000 --duration-s 180 --retention-s 20 --segment-size 4194304 --shard-machine-counts 2 0 3 0
+./run_history_check.py run-2 --seed 46 --rate 20 --duration-s 480 --retention-s 20 --shard-machine-counts 2 0 3 4 --fault-durations-s 0.3 1 2 4 6
+```
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Background payments/s | 3,000 offered. About 1,700 committed on average, and 2,400 between faults | 20 |
+| Entries; committee changes | 360,159; 1 | 11,253; 6 |
+| Real payments, refunds, withdrawals and deposits | 146 | 594 |
+| Committed orders | 22, with no seizure and no identify order | 98, of all nine kinds that the tool has, with 4 seizures |
+| Faults of banks | Two lose power for 78 s, while a third is cut off from its own processes and the rest are split | Two Byzantine banks, 9 wipes, power losses of up to all banks, kills, outages and a damaged file |
+| Faults of shard machines; of relays and hosts | 0; 16 | 15; 49 |
+| Seeded violations detected | 57, and 7 did not apply | 64 |
+
+**No rule of safety was violated**: nothing was lost, spent or paid twice, forked, paid past a freeze or a floor, or wrong in a statement or the books. These rules were:
+
+| Run | Rule | Kind | Cause |
+|--:|---|---|---|
+| 1 | `wallet_failure_with_quorum` | **A bug** | Four syncs, described below. The fifth report is of load: overloaded workers left a payment `pending` |
+| 2 | `undelivered_payment` | Probably that bug | An old copy of a wallet lacked five payments in two syncs, after one host was erased and the committee changed. It warned of lost messages, and a restore found all five. The cause is inferred from the times |
+| 1 | `not_ready` | Load | Workers refused payments as overloaded until the load ended |
+| 2 | `console_failure_with_quorum` | Load | Two erased validators needed 50 s to execute 8,353 blocks, and the rule allows their consoles 20 s |
+| 1 | `incomplete_work`, `unexpected_console_error` | The tool | The two errors above |
+| 2 | `unexpected_shop_error` | The tool | An old copy of the shop accepted a refund, which then rightly failed as too large. The rule now accepts its repeated refusal |
+
+Neither run drew a full disk, a restored disk, a wrong clock, a successor or a restart of all banks. At 3,000 payments/s the machine was too slow for more than three episodes, so **the check at that rate is weak evidence**.
+
+### A sync could fail without end after a change of the committee
+
+One wallet's five syncs in a row failed with "no mailbox host answers", while both hosts served other wallets. It had four unread receipts of the previous committee. The wallet verifies each by private reads at the banks, and it did so one after
+another inside the 20 s that a host has for its page. A failed sync saved nothing. A page has up to 64 messages, so a slow link could do the same without any overload. The shorter timeout after the other host's answer could likewise drop a page.
+
+Those reads now follow the hosts' answers, run concurrently, and are made once for both hosts. A job of the core would also have saved each result, but the core repeats a job whose output is absent, and replaced keys can
+sign a receipt for an entry without one. `receives_receipts_of_an_earlier_committee_through_slow_banks` is the test.
