@@ -90,6 +90,9 @@ The two figures also measure different things. The benchmark polls `/ready`. At 
 no operator replaces another disk too early. The benchmark waits for the validator first, and so reports nothing for a bank that already settles payments. With the install and the 31 s that
 [a backfill took on separate machines](main-job.md#on-separate-machines), 39 s cannot suffice.
 
+A run at `--rate-scale 0.35 --preload-scale 0.02` (release build of `c48464dd`, Intel Xeon with 32 cores, load average about 300) shows that no other role adds a wait. The validator installed the base state in 10 s, and
+executed 7,912 blocks in 47 s, because so short a ledger has no snapshot that is worth an install. The custodian and the console had recovered 0.3 s after it. That overloaded run left 37 payments unsettled.
+
 ## The time to rebuild a bank
 
 The [operator's table](../docs/operator-guide.md#time-to-rebuild-a-bank) is calculated from the formats' sizes, and from an install's measured cost of 0.23 us per key at the receiver.
