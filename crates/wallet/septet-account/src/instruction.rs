@@ -1,6 +1,6 @@
 //! What the user asks the wallet to pay.
 
-use crate::{Memo, PaymentGroup, PaymentId, PaymentLabel, PaymentRequest};
+use crate::{Memo, Payee, PaymentGroup, PaymentId, PaymentLabel, PaymentRequest};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{AccountId, Address, Amount, BankId, DecodeError};
 use septet_ledger::Beneficiary;
@@ -76,6 +76,19 @@ impl Instruction {
         };
         let (id, amount) = (PaymentId::from_request(request), amount.map_err(DecodeError::new)?);
         Ok(Self::new(id, amount, Recipient::Request(request.clone())))
+    }
+
+    /// Pays `payee` as a user has entered it. Only an address uses `id`, since a request determines its own.
+    pub fn for_payee(payee: &Payee, amount: Option<Amount>, memo: Memo, id: PaymentId) -> Result<Self, DecodeError> {
+        match (payee, amount) {
+            (_, Some(Amount::ZERO)) => Err(DecodeError::new("the amount is zero")),
+            (Payee::Address(address), Some(amount)) => Ok(Self::for_address(address, amount, memo, id)),
+            (Payee::Address(_), None) => Err(DecodeError::new("a payment to an address needs an amount")),
+            (Payee::Request(request), _) if memo != Memo::default() && memo != request.memo => {
+                Err(DecodeError::new("the memo differs from that of the payment request"))
+            }
+            (Payee::Request(request), _) => Self::for_request(request, amount),
+        }
     }
 
     /// Withdraws `amount` through `paying_bank` to `beneficiary`.

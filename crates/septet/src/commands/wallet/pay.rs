@@ -2,9 +2,9 @@
 
 use super::report::{BalanceReport, HistoryRow, find_sent_payment};
 use super::{Context, batch, create_input_error, receipt};
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Context as _, Result};
 use clap::{Args, builder::NonEmptyStringValueParser};
-use septet_crypto::{Amount, BankId};
+use septet_crypto::BankId;
 use septet_ledger::{Beneficiary, PaymentReference};
 use septet_wallet::{
     Destination, HistoryEntry, Instruction, Memo, Options, Paid, Payee, PaymentId, Wallet, WalletError,
@@ -41,28 +41,6 @@ pub struct Pay {
     confirm_new: bool,
 }
 
-/// Builds the instruction for `payee`. Only an address uses `id`, since a request determines its own.
-pub(super) fn create_instruction(
-    payee: &Payee,
-    amount: Option<Amount>,
-    memo: Memo,
-    id: PaymentId,
-) -> Result<Instruction> {
-    ensure!(amount != Some(Amount::ZERO), "the amount is zero");
-    match payee {
-        Payee::Address(address) => {
-            Ok(Instruction::for_address(address, amount.context("a payment to an address needs an amount")?, memo, id))
-        }
-        Payee::Request(request) => {
-            ensure!(
-                memo == Memo::default() || memo == request.memo,
-                "the memo differs from that of the payment request"
-            );
-            Ok(Instruction::for_request(request, amount)?)
-        }
-    }
-}
-
 fn choose_payment_id(name: Option<&str>) -> PaymentId {
     name.map_or_else(PaymentId::generate, PaymentId::from_name)
 }
@@ -86,7 +64,7 @@ impl Pay {
         let (currency, id) = (&wallet.get_genesis().currency, choose_payment_id(self.id.as_deref()));
         let amount = self.amount.map(|text| currency.parse_amount(&text)).transpose()?;
         let mut instruction =
-            create_instruction(&payee, amount, self.memo.unwrap_or_default(), id).map_err(create_input_error)?;
+            Instruction::for_payee(&payee, amount, self.memo.unwrap_or_default(), id).map_err(create_input_error)?;
         if self.id.is_some() {
             instruction = instruction.with_id(id);
         }

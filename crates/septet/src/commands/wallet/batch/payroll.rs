@@ -8,7 +8,6 @@ use septet_table::{Column, Record, Records, ReportedRow, RowLocation, Table};
 use septet_wallet::{Instruction, Memo, Payee, PaymentId};
 
 use super::ambiguity::list_ambiguities;
-use crate::commands::wallet::pay::create_instruction;
 use septet_table::amount::{check_heading, get_symbol, parse_amount};
 
 const MAX_ROW_COUNT: usize = 10_000;
@@ -78,7 +77,7 @@ fn parse_payment(record: &PayrollRecord<'_>, currency: &Currency) -> Result<Paym
     let payee: Payee = payee.text.parse()?;
     let memo: Memo = memo.text.parse().context("invalid memo")?;
     let amount = (!amount.text.is_empty()).then(|| parse_amount(amount, currency)).transpose()?;
-    let instruction = create_instruction(&payee, amount, memo, PaymentId::generate())?;
+    let instruction = Instruction::for_payee(&payee, amount, memo, PaymentId::generate())?;
     Ok(PaymentRow { location: record.get_location(), payee, instruction })
 }
 
