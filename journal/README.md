@@ -127,6 +127,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [wallet-network](wallet-network.md) | How a wallet verifies relays, mailbox hosts and banks, and fails over between them. |
 | [wallet-leaks](wallet-leaks.md) | How a restore, a witness and a sync stopped naming operations, and which leaks must remain. |
 | [wallet-driver](wallet-driver.md) | The store, the loop and the prover around that core. |
+| [wallet-bindings](wallet-bindings.md) | The wallet for Kotlin, Swift and Python, and UniFFI's licence. |
 | [wallet-importer](wallet-importer.md) | How a wallet migrates from the first circuit. |
 | [shop-server](shop-server.md) | The long-running wallet of a shop. |
 | [shop-integration](shop-integration.md) | Scoped tokens, cancellations, webhooks and the checkout page of a shop. |

@@ -3,7 +3,6 @@
 import json
 import urllib.error
 import urllib.request
-from collections.abc import Iterator
 
 import pytest
 from oblivious_client import SUITE, decode_response, encapsulate_request, encode_request
@@ -16,13 +15,11 @@ OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 @pytest.fixture(scope="module")
-def addresses(tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[str, list[str]]]:
-    """Yield the URL of a worker of bank 3, and the relays' resources for it."""
-    network = Network(tmp_path_factory.mktemp("network"))
-    with network.run_devnet():
-        summary = network.run_command("devnet", "up")
-        relays = [service for service in summary["services"] if service["role"] == "relay"]
-        yield summary["banks"][2]["wallet_urls"][0], [f"http://{relay['address']}/v1/banks/3/0" for relay in relays]
+def addresses(network: Network) -> tuple[str, list[str]]:
+    """Return the URL of a worker of bank 3, and the relays' resources for it."""
+    summary = network.run_command("devnet", "up")
+    relays = [service for service in summary["services"] if service["role"] == "relay"]
+    return summary["banks"][2]["wallet_urls"][0], [f"http://{relay['address']}/v1/banks/3/0" for relay in relays]
 
 
 def send_request(url: str, ciphertext: bytes | None = None) -> tuple[str, bytes]:
