@@ -10,6 +10,7 @@ from positions import Bucket
 from scenario import Question, TimingTrial, Trials
 from views import BANKS, VIEW_FUNCTIONS, list_write_times_s
 
+PAYMENTS_PER_S = 3_000
 MIN_CANDIDATE_COUNT = 10_000
 # A run scores about 1,000 pairs of a question and a rule.
 SIGNIFICANCE_LEVEL = 1e-4
@@ -97,7 +98,7 @@ def guess_lag(earlier_lags_ms: list[float], width_ms: int) -> float:
     return (min(largest_group) + max(largest_group)) / 2
 
 
-def guess_times(party: str, trials: list[TimingTrial], rate_per_s: float) -> dict[str, list[Guess]]:
+def guess_times(party: str, trials: list[TimingTrial]) -> dict[str, list[Guess]]:
     """Select the payments whose times follow an event by the lag that earlier trials had."""
     guesses = defaultdict(list)
     lags_ms: dict[str, list[float]] = defaultdict(list)
@@ -107,7 +108,7 @@ def guess_times(party: str, trials: list[TimingTrial], rate_per_s: float) -> dic
                 rule, lag_ms = f"{name} after {event}", time_ms - event_time_ms
                 for width_ms in INTERVAL_WIDTHS_MS if lags_ms[rule] else ():
                     is_correct = -width_ms / 2 <= lag_ms - guess_lag(lags_ms[rule], width_ms) < width_ms / 2
-                    guesses[f"{rule}, {width_ms} ms"].append(Guess(rate_per_s * width_ms / 1000, is_correct))
+                    guesses[f"{rule}, {width_ms} ms"].append(Guess(PAYMENTS_PER_S * width_ms / 1000, is_correct))
                 lags_ms[rule].append(lag_ms)
     return guesses
 
@@ -127,7 +128,5 @@ def select_best_score(guesses_by_rule: dict[str, list[Guess]]) -> Score:
 def score_trials(trials: Trials) -> dict[Question, Score]:
     """Return the best score of each question. If the party has seen nothing, the score has no guesses."""
     guesses = {question: guess_positions(question.party, rows) for question, rows in trials.positions.items()}
-    guesses |= {
-        question: guess_times(question.party, rows, trials.rate_per_s) for question, rows in trials.timing.items()
-    }
+    guesses |= {question: guess_times(question.party, rows) for question, rows in trials.timing.items()}
     return {question: select_best_score(by_rule or {"none": []}) for question, by_rule in guesses.items()}

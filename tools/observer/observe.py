@@ -8,7 +8,6 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, chdir
-from dataclasses import replace
 from pathlib import Path
 
 from analysis import Score, score_trials
@@ -31,7 +30,7 @@ def record_trials(network: Network, trial_count: int) -> Trials:
     with ThreadPoolExecutor(trial_count) as executor:
         executor.map(run_scenario, range(trial_count))
     duration_s = time.monotonic() - start_time_s
-    trials.rate_per_s = rate_per_s = (network.fetch_note_count() - start_note_count) / 2 / duration_s
+    rate_per_s = (network.fetch_note_count() - start_note_count) / 2 / duration_s
     load_average = os.getloadavg()[1]
     trials.summary = f"{rate_per_s:,.0f} payments/s for {duration_s:.0f} s, at a load average of {load_average:.0f}"
     return trials
@@ -50,10 +49,7 @@ def print_scores(trials: Trials) -> bool:
 
 def check_seeded_leaks(trials: Trials) -> bool:
     """Print whether the rules find each leak that is added to the logs, and return whether they find all."""
-    results = {
-        name: any(map(Score.is_leak, score_trials(replace(seeded, rate_per_s=trials.rate_per_s)).values()))
-        for name, seeded in seed_leaks(trials)
-    }
+    results = {name: any(map(Score.is_leak, score_trials(seeded).values())) for name, seeded in seed_leaks(trials)}
     for name, is_detected in results.items():
         print(f"Seeded leak, {name}: {'detected' if is_detected else 'NOT DETECTED'}")
     return all(results.values())
@@ -77,7 +73,7 @@ def main() -> None:
     parser.add_argument("source", type=Path, help="the directory of septet and septet-bench, or a saved --log-file")
     parser.add_argument("--log-file", type=Path, help="save the trials as a pickle, which runs code when it is loaded")
     parser.add_argument("--trial-count", type=int, default=24)
-    parser.add_argument("--rate-scale", type=float, default=1, help="the factor for 3,000 payments/s")
+    parser.add_argument("--rate-scale", type=float, default=1, help="for development: the scores are valid only at 1")
     parser.add_argument("--base-port", type=int, default=7000)
     arguments = parser.parse_args()
     trials = run_network(arguments) if arguments.source.is_dir() else pickle.loads(arguments.source.read_bytes())

@@ -46,8 +46,6 @@ class Trials:
     timing: dict[Question, list[TimingTrial]] = field(default_factory=dict)
     errors: list[str] = field(default_factory=list)
     summary: str = ""
-    # The ledger's measured rate, which determines the wallets' delays and the candidates in an interval.
-    rate_per_s: float = 3_000
 
     def add_notes(self, parties: list[str], command: str, subject: str, log: Log, notes: list[Note]) -> None:
         for party in parties:
