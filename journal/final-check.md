@@ -116,3 +116,26 @@ another inside the 20 s that a host has for its page. A failed sync saved nothin
 
 Those reads now follow the hosts' answers, run concurrently, and are made once for both hosts. A job of the core would also have saved each result, but the core repeats a job whose output is absent, and replaced keys can
 sign a receipt for an entry without one. `receives_receipts_of_an_earlier_committee_through_slow_banks` is the test.
+
+## The observer
+
+`observe.py RELEASE_DIRECTORY --rate-scale 0.5` ran all 24 trials with the default settings, on the same build and machine. The ledger had 1,476 payments/s for 705 s, at a load average of 317, which hides timing leaks.
+No command failed, and all ten seeded leaks were found. The decoder's branch for `Paths` read 294 tables, and the tenth seeded leak now passes through it.
+
+Scored for 3,000 payments/s, **none of the 39 questions has a significant leak**. These have a set of under 10,000:
+
+| Party | Command | Rule | Hits | Set size | p |
+|---|---|---|--:|--:|--:|
+| Two banks | `pay` after a killed `pay` | Anchor and a read of notes, within 1 s | 12 of 19 | 4,750 | 0.003 |
+| Two banks | `sync`, then `pay` | Anchor after a lookup, within 2 s | 14 of 19 | 8,143 | 0.2 |
+| A host | A second `pay` | Tiles, which the threat model lists with 8,192 | 11 of 17 | 8,227 | 0.2 |
+| A host | `sync`, then `pay` | Notice after a snapshot, within 2 s | 14 of 23 | 9,857 | 0.6 |
+
+The delay is 4.5 s at any rate above 730 payments/s, so the timing sets of this run itself were half as large, and the first two rows were then significant. Scoring at the measured rate was tried, and reverted because P5 names 3,000.
+Neither P5 nor P6 has been measured at that rate or on an idle machine.
+
+### A read of paths follows the anchor
+
+The first row is not chance. All 48 payments after a killed `pay` or a restore read `Paths` at the banks, and none of the other 96 did. The wallet takes its anchor first, so its delay precedes that read and does not hide it. By the code,
+the request also has the anchor's `note_count`, which leaves only the payments of that anchor. No rule of the observer uses that. A bank thus learns that one of those payments follows an operation in a window of at least
+10,240, but no account. This is not fixed and has no test. The wallet should treat the read as an access, wait, and take a new anchor.
