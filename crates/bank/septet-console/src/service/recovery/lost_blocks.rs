@@ -63,7 +63,9 @@ impl Reconciler {
             operations.iter().try_for_each(|(&id, &sequence)| self.correct_operation(connection, id, sequence))?;
             orders.keys().try_for_each(|&order_id| self.reopen_order(connection, OrderId(order_id)))?;
             discard_balances(connection, first_sequence)?;
-            connection.execute("UPDATE payout_files SET needs_anchor = TRUE WHERE sequence >= ?", [first_sequence])?;
+            // Another database can anchor an overlapping period before the lost anchor is submitted again.
+            let sql = "UPDATE payout_files SET needs_anchor = TRUE, sequence = NULL WHERE sequence >= ?";
+            connection.execute(sql, [first_sequence])?;
             // The console reads these again from the ledger.
             connection.execute("DELETE FROM blames WHERE sequence >= ?", [first_sequence])?;
             crate::service::books::discard_book_entries(connection, first_sequence)?;
