@@ -77,8 +77,11 @@ fn render_finding_form(session: &Session, payout: &OpenPayout, earlier_count: u6
             @if payout.maker.as_deref() == Some(FORMER_OPERATOR) {
                 "The bank's former operator recorded this payout. A checker looks it up in that operator's accounts."
             } @else {
-                "The console cannot tell whether this payout was made before it last started. A checker looks it up "
-                "in the bank's own accounts."
+                "The console cannot tell whether this payout was made before it last started, or at another console. "
+                "A checker looks it up in the bank's own accounts."
+            }
+            @if session.console.directory.config.console.pays_by_file {
+                " The money counts as sent if a payout file has it, even one that your payment system has yet to execute."
             }
             @if payout.beneficiary.is_none() { " To pay it, a maker must first enter the customer's claim." }
         }

@@ -237,9 +237,10 @@ impl Statement {
     /// What no statement contains, for its reader.
     pub const LIMITS: &[&str] = &[
         "An incoming payment, a deposit or the proceeds of a seizure are missing from the rows and the balances until the \
-         account's wallet has absorbed them, which it may put off until it pays. The statement has those that were absorbed \
-         before the order and by the end of the month after the period, unless it says that the search of an \
-         account has ended earlier.",
+         account's wallet has absorbed them. An unmodified wallet does that at the latest in its first sync after two \
+         days or after a hold, unless the account is frozen. The statement has those that were absorbed before the \
+         order and by the end of the month after the period, unless it says that the search of an account has ended \
+         earlier.",
         "Payments that the account made with a wallet of version 0.3.0 or earlier are missing, as is the money that such \
          a wallet has spent or still holds.",
         "Money that was received before the period and absorbed within it appears as earlier funds or in the opening \

@@ -39,8 +39,8 @@ fn check_no_overlap(connection: &Connection, start_ms: u64, end_ms: u64) -> Resu
         query_rows(connection, sql, [start_ms, end_ms], |row| row.try_into())?.pop()
     {
         return Err(ErrorCode::Conflict.with_message(format_args!(
-            "the period overlaps that of the file from {} (start_ms {other_start_ms}, end_ms {other_end_ms}); start \
-             where that file ends, or give exactly its period to download it again",
+            "the period overlaps that of the file from {} (start_ms {other_start_ms}, end_ms {other_end_ms}); if \
+             your payment system lacks that file, download it with exactly its period; then start where it ends",
             format_period(other_start_ms, other_end_ms)
         )));
     }

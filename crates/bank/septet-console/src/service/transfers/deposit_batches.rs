@@ -137,7 +137,7 @@ impl Transfers {
         require!(
             is_approved || causes.is_empty(),
             InvalidInput,
-            "nothing was credited, because {} of {} deposits cannot be made: {}",
+            "this call has credited nothing, because {} of {} deposits cannot be made: {}",
             causes.len(),
             requests.len(),
             format_causes(&causes)

@@ -83,8 +83,8 @@ pub(super) fn to_uncertainty_error(payout: &OpenPayout) -> ConsoleError {
     let owner = if payout.maker.as_deref() == Some(FORMER_OPERATOR) { "former operator" } else { "bank" };
     ErrorCode::AlreadyPaidOut.with_message(format_args!(
         "the ledger shows a payout of withdrawal {} at {}, and the console cannot tell whether the money was sent; a \
-         checker looks it up in the {owner}'s accounts and settles it under Withdrawals, or with `septet customer \
-         complete-payout --finding sent` or `--finding not_sent`",
+         checker looks it up in the {owner}'s accounts and in any payout files, and settles it under Withdrawals, or with \
+         `septet customer complete-payout --finding sent` or `--finding not_sent`",
         payout.reference,
         format_time_with_seconds(payout.created_ms)
     ))
