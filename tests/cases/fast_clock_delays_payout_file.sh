@@ -24,6 +24,7 @@ answer=$(septet customer pay-out "$reference" 2>&1) || abort_setup "the payout f
 end_seconds=$(($(date +%s) + 2))
 wait_until 60 has_period_ended || abort_setup 'block time does not advance'
 
-septet books payout-file --from 2020-01-01 --until "$(date -u -d "@$end_seconds" +%FT%TZ)" --debtor-account "$iban" --output payouts.xml
+wait_until 60 septet books payout-file --from 2020-01-01 --until "$(date -u -d "@$end_seconds" +%FT%TZ)" \
+    --debtor-account "$iban" --output payouts.xml
 grep -qs "$reference" payouts.xml || record_failure "the file lacks the payout of $reference"
 report_result 'the file has the payout'

@@ -307,7 +307,12 @@ pub async fn read_payout_file(
     end_ms: u64,
 ) -> Result<(String, Vec<PaymentReference>), ErrorCode> {
     wait_until("the period has ended", async || get_report(consoles, 1, None).await.time_ms >= end_ms).await;
-    let file = download_payouts(consoles.get_maker(1), start_ms, end_ms).await.map_err(|error| error.code)?;
+    // The export is unavailable if its anchor takes over 10 s.
+    let attempt_download = async || match download_payouts(consoles.get_maker(1), start_ms, end_ms).await {
+        Err(error) if error.code == ErrorCode::Unavailable => Err(error),
+        result => Ok(result),
+    };
+    let file = retry_until_ok(attempt_download).await.map_err(|error| error.code)?;
     let list_texts = |tag| file.split(tag).skip(1).map(|rest| rest.split_once('<').unwrap().0);
     let references = list_texts("<EndToEndId>").map(|text| text.parse().unwrap()).collect();
     Ok((list_texts("<MsgId>").collect(), references))
