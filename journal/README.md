@@ -196,6 +196,7 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 | [console-and-wallet-review](console-and-wallet-review.md) | A review of the console and the wallet. |
 | [wallet-review](wallet-review.md) | A review of the fixes in 0.4.0 to the wallet, the shop, payrolls and the HTTP server. |
 | [books-review](books-review.md) | A review of payout files, batches of deposits, service accounts and the courts' signatures. |
+| [console-final-review](console-final-review.md) | A review of the anchors of payout periods, truncated statements and approved batches. |
 | [manual](manual.md) | How the manual was shortened, and where its internals went. |
 | [release-review](release-review.md) | The reviews before a release. |
 | [review-of-changed-tests](review-of-changed-tests.md) | Whether changed tests are as strict as those that they replaced. |

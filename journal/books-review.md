@@ -30,7 +30,7 @@ payout out of its file, still showed it as paid, and offered no way to settle it
 | **Anchor the period, and reopen the payouts in another database's period** | Chosen. An overlap is then harmless, so two consoles need no rule for which of them wins |
 
 A console releases a file after it has read its own anchor, and so every earlier one. Of two databases that export one payout, the one with the later anchor has therefore reopened it. A later settlement reopens a payout too.
-An anchor under a lost result key can have any earlier period, so it reopens every payout outside the database's own files. A restart of the ledger makes the console anchor its newest periods again. No test covers that restart.
+An anchor under a lost result key can have any earlier period, so it reopens every payout outside the database's own files. A restart of the ledger makes the console anchor its newest periods again. [A later review](console-final-review.md) tested that restart, and found a fault.
 The cost is one anchor for each file, and a checker's finding for the payouts between the backup's last file and the backup. `puts_no_payout_into_two_files` failed before the change, with a payout in a second file.
 
 ## A rejected batch with credited rows
