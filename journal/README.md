@@ -186,6 +186,7 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 | [fault-fix-check](fault-fix-check.md) | Variations of the faults that had been fixed. |
 | [storage-check](storage-check.md) | The claims about snapshots and the archive, compared with their tests. |
 | [deployment-check](deployment-check.md) | The package, the systemd unit and the alert rules in use. |
+| [upgrade-check](upgrade-check.md) | A running network of 0.3.0, upgraded under load by the changelog. |
 | [privacy-check](privacy-check.md) | What banks could see of a wallet's private reads. |
 | [cryptography-review](cryptography-review.md) | A review of the cryptography. |
 | [circuit-review](circuit-review.md) | The first circuit and the share proofs, compared with their papers. |
