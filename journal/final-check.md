@@ -117,6 +117,12 @@ another inside the 20 s that a host has for its page. A failed sync saved nothin
 Those reads now follow the hosts' answers, run concurrently, and are made once for both hosts. A job of the core would also have saved each result, but the core repeats a job whose output is absent, and replaced keys can
 sign a receipt for an entry without one. `receives_receipts_of_an_earlier_committee_through_slow_banks` is the test.
 
+### A successor waits for a balance that it cannot get
+
+A third run at 20 payments/s had `--seed 47 --duration-s 330 --episodes destructive destructive clock_errors lose_disks successor majority majority`, and drew wrong clocks, restored disks, partitions and four successors.
+**It was stopped before its final reads, so its record is unchecked.** Two approvals of seizures at a successor each waited for minutes, and were repeated without success. Their balances had been disclosed before the succession. By the code, custodians refuse a
+successor the shares of such an order, but its console keeps the balance as pending. This is not fixed and has no test. The console should report that balance as outdated.
+
 ## The observer
 
 `observe.py RELEASE_DIRECTORY --rate-scale 0.5` ran all 24 trials with the default settings, on the same build and machine. The ledger had 1,476 payments/s for 705 s, at a load average of 317, which hides timing leaks.
