@@ -109,6 +109,8 @@ These used the release build of `c48464dd` on an Intel Xeon (Emerald Rapids, 32 
 
 Neither run drew a full disk, a restored disk, a wrong clock, a successor or a restart of all banks. At 3,000 payments/s the machine was too slow for more than three episodes, so **the check at that rate is weak evidence**.
 
+A last run of 50 s (seed 48) showed one more error of the tool: it took a batch that a new hold had rightly stopped for a failure. `false_insufficient_funds` now judges that case, and the record passes.
+
 ### A sync could fail without end after a change of the committee
 
 One wallet's five syncs in a row failed with "no mailbox host answers", while both hosts served other wallets. It had four unread receipts of the previous committee. The wallet verifies each by private reads at the banks, and it did so one after

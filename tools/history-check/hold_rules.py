@@ -8,7 +8,7 @@ from collections import Counter
 from history import History, parse_amount
 from hold_model import Hold, HoldModel, sum_before
 from ledger_format import COURT, Json, parse_sequence
-from recorder import get_error_code
+from recorder import get_error_code, reports_interrupting_hold
 
 # A wallet accepts a checkpoint that is up to 30 s old.
 MAX_CHECKPOINT_AGE_S = 31
@@ -85,7 +85,8 @@ def check_refusals(history: History, model: HoldModel) -> None:
     """A wallet may report `insufficient_funds` only if the money that it knew, less its floor, was too little."""
     syncs = history.list_successes("history")
     for event in history.events["pay"]:
-        if get_error_code(event["result"]) != "insufficient_funds":
+        is_interrupted = reports_interrupting_hold(event["result"])
+        if get_error_code(event["result"]) != "insufficient_funds" and not is_interrupted:
             continue
         name, start = event["wallet"], event["start"] - MAX_CHECKPOINT_AGE_S
         first, last = history.get_entry_counts(start, event["end"] + 2)
@@ -94,7 +95,8 @@ def check_refusals(history: History, model: HoldModel) -> None:
         known += sum_before([pair for pair in model.movements[name] if pair[1] < 0], last)
         known -= sum_before(model.list_seizures(name), last)
         held = max(model.list_held_amounts(name, (first, last), (start * 1000, event["end"] * 1000)))
-        amount = sum(history.intents[memo]["amount"] for memo in event["memos"])
+        unpaid_memos = [memo for memo in event["memos"] if history.commits.get(memo, last) >= last]
+        amount = sum(history.intents[memo]["amount"] for memo in (unpaid_memos if is_interrupted else event["memos"]))
         message = f"{name} refused {amount} with {known} and holds of at most {held}: {event['result']}"
         history.require(amount > known - held, "false_insufficient_funds", message, event)
         if len(event["memos"]) == 1:

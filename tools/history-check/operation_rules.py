@@ -8,7 +8,7 @@ import re
 from history import History
 from ledger_format import Json
 from ledger_rules import STALL_TIMEOUT_S
-from recorder import get_error_code, reports_freeze
+from recorder import get_error_code, reports_freeze, reports_interrupting_hold
 
 WALLET_COMMANDS = ["init", "register", "sync", "history", "balance", "request", "pay", "receive", "restore"]
 EXPECTED_WALLET_CODES = {None, "killed", "pending", "unavailable", "account_frozen", "partly_paid", "wallet_exists"}
@@ -100,7 +100,8 @@ def check_command_errors(history: History) -> None:
         # hold_rules.py checks each refusal of `pay`.
         is_expected = code in EXPECTED_WALLET_CODES or (event["type"], code) == ("pay", "insufficient_funds")
         history.require(is_expected, "unexpected_wallet_error", code and f"{context}: {event['result']}", event)
-        if code in ("pending", "partly_paid", "unavailable") and not reports_freeze(event["result"]):
+        is_ordered = reports_freeze(event["result"]) or reports_interrupting_hold(event["result"])
+        if code in ("pending", "partly_paid", "unavailable") and not is_ordered:
             had_quorum = history.measure_quorum_time(event["start"], event["end"]) >= event["end"] - event["start"]
             history.require(not had_quorum, "wallet_failure_with_quorum", f"{context}: {event['result']}", event)
     for name, codes in EXPECTED_CONSOLE_CODES.items():

@@ -61,6 +61,11 @@ def reports_freeze(result: Any) -> bool:
     return is_frozen or code == "account_frozen"
 
 
+def reports_interrupting_hold(result: Any) -> bool:
+    """Returns whether a batch has stopped because a new hold left too little for its other rows."""
+    return get_error_code(result) == "partly_paid" and "that a court order holds" in result["error"]["message"]
+
+
 def names_former_operator(result: Any) -> bool:
     """Returns whether a command was refused because the order's recipient was the bank's former operator."""
     return get_error_code(result) == "forbidden" and "former operator" in result["error"]["message"]
