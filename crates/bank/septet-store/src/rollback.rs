@@ -4,6 +4,7 @@ use crate::{
     Store, StoreError,
     error::Result,
     manifest::{Manifest, Snapshot},
+    snapshot::InstallRecord,
     tables::Tables,
 };
 use septet_ledger::{CertifiedCheckpoint, Height};
@@ -24,10 +25,12 @@ impl Store {
         self.tables.certificates.sync_newest()
     }
 
-    /// Returns the store without its blocks above `height`, none of which may be certified. Existing readers follow it.
+    /// Returns the store without its blocks and snapshots above `height`. None of those blocks may be certified.
+    ///
+    /// Existing readers follow it, and answer no query meanwhile.
     pub fn discard_blocks_above(self, height: Height) -> Result<Self> {
         if height >= self.get_checkpoint().height {
-            return Ok(self);
+            return discard_snapshots_above(&self.tables, height).map(|()| self);
         }
         // Dropping the store ends the maintenance threads, which could otherwise write a snapshot above `height`.
         let (tables, reader, options, last) =
@@ -53,12 +56,29 @@ impl Store {
         let record = tables.blocks.read_record(height.0)?;
         let sequences = record.checkpoint.entry_count..last.entry_count;
         tracing::warn!(%height, last_height = %last.height, ?sequences, "discarding uncertified blocks");
+        let _guard = reader.suspend_queries();
+        discard_snapshots_above(&tables, height)?;
         tables.snapshots.take_candidate(last.height);
         rollback_point.map_or(Ok(()), |point| write_earlier_manifest(&tables, point))?;
         tables.log.file.truncate(record.log_range.end)?;
         reader.lower_synced_height(height);
-        Self::reopen_tables(&tables, reader, options)
+        Self::reopen_tables(&tables, reader.clone(), options)
     }
+}
+
+/// Abandons an install above `height`, and removes its description, whose key digests the next snapshot would extend.
+///
+/// An install that has uploaded its keys stays, since the store can continue in no other way.
+fn discard_snapshots_above(tables: &Tables, height: Height) -> Result<()> {
+    if tables.check_shard_versions(tables.get_snapshot_checkpoint().entry_count).is_err() {
+        return Ok(());
+    }
+    // The record needs its description, so it is removed first.
+    if InstallRecord::read_file(&tables.directory)?.is_some_and(|record| record.height > height) {
+        tables.directory.remove_file(InstallRecord::FILE_NAME)?;
+        tables.directory.sync_directory()?;
+    }
+    tables.snapshots.discard_above(height)
 }
 
 /// Returns the rollback point, unless an install has uploaded later keys, or the file is older than the rest of a copied store.

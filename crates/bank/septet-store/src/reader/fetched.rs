@@ -18,6 +18,7 @@ impl Reader {
     ///
     /// Returns `None` if the query needs more of the history than single entries.
     pub fn list_required_entries(&self, query: &Query) -> Result<Option<Vec<Sequence>>, QueryError> {
+        let _guard = self.start_query()?;
         self.get_view()?.list_required_entries(query).map_err(|error| self.convert_error(error))
     }
 
@@ -50,6 +51,7 @@ impl Reader {
         query: Query,
         entries: Vec<CommittedOperation>,
     ) -> Result<QueryResult, QueryError> {
+        let _guard = self.start_query()?;
         let fetched_entries = entries.into_iter().map(|entry| (entry.certificate.entry.sequence, entry)).collect();
         let view = CertifiedView { fetched_entries, ..CertifiedView::clone(&*self.get_view()?) };
         view.answer_query(query).map_err(|error| self.convert_error(error))

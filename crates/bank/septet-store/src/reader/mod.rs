@@ -19,7 +19,7 @@ use crate::{
     error::{ImportError, Result, StoreError},
     tables::Tables,
 };
-use parking_lot::{Mutex, RwLock};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use septet_crypto::Digest;
 use septet_ledger::{
     CertifiedCheckpoint, ChainLink, Checkpoint, CommitteeChain, Height, Operation,
@@ -64,6 +64,8 @@ struct SharedState {
     executed: Mutex<RecentStates>,
     certified: RwLock<Option<Arc<CertifiedView>>>,
     synced_height: Mutex<Height>,
+    /// Each query shares it. A rollback holds it exclusively while the arrays end below the certificate.
+    query_lock: RwLock<()>,
 }
 
 impl Reader {
@@ -76,6 +78,7 @@ impl Reader {
             executed,
             certified: RwLock::default(),
             synced_height,
+            query_lock: RwLock::default(),
         }))
     }
 
@@ -96,10 +99,20 @@ impl Reader {
         *synced_height = height.min(*synced_height);
     }
 
+    /// Waits for the running queries. Later ones fail with [`QueryError::NotCertified`] until the result is dropped.
+    pub(crate) fn suspend_queries(&self) -> RwLockWriteGuard<'_, ()> {
+        self.0.query_lock.write()
+    }
+
+    fn start_query(&self) -> Result<RwLockReadGuard<'_, ()>, QueryError> {
+        self.0.query_lock.try_read().ok_or(QueryError::NotCertified)
+    }
+
     /// Answers `query` as of the newest certified checkpoint. It blocks on disk reads, but never on the archive.
     ///
     /// After [`QueryError::StorageFailure`], the store's next write returns the cause.
     pub fn answer(&self, query: Query) -> Result<QueryResult, QueryError> {
+        let _guard = self.start_query()?;
         self.get_tables().check_failure().map_err(|_| QueryError::StorageFailure)?;
         let result = match query {
             // The saved certificate can be older than every state in memory, and other banks may depend on it.

@@ -60,6 +60,17 @@ impl Catalog {
         heights.try_for_each(|height| self.directory.remove_file(&format_file_name(height)))
     }
 
+    /// Durably removes the certificate and the descriptions above `height`.
+    pub fn discard_above(&self, height: Height) -> Result<()> {
+        let mut status = self.status.lock();
+        if status.certified.take_if(|certified| certified.id.checkpoint.height > height).is_some() {
+            self.directory.remove_file(CERTIFICATE_FILE_NAME)?;
+        }
+        let mut heights = Description::list_heights(&self.directory)?.into_iter().filter(|&stored| stored > height);
+        heights.try_for_each(|height| self.directory.remove_file(&format_file_name(height)))?;
+        self.directory.sync_directory()
+    }
+
     /// Offers `certified`, whose description is stored, unless a higher snapshot is offered.
     pub fn add_certified(&self, certified: CertifiedSnapshot) -> Result<()> {
         let mut status = self.status.lock();

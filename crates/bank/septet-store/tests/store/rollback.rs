@@ -9,9 +9,13 @@ use crate::{
     snapshots::{catch_up, certify_snapshot, create_peer, fill_gap, read_description, run_task_with_false_answers},
     test_bank::*,
 };
-use septet_ledger::{Checkpoint, execution::Block};
+use septet_ledger::{
+    Checkpoint, Height,
+    execution::Block,
+    view::{GetBlocks, GetSnapshotStatus, QueryError},
+};
 use septet_store::{Disk as _, MemoryDisk, Reader};
-use std::{io, sync::Arc};
+use std::{io, sync::Arc, thread};
 
 /// Returns a bank whose last block is certified, and above its snapshot.
 fn create_certified_bank() -> TestBank {
@@ -98,6 +102,50 @@ fn discards_the_blocks_before_an_incomplete_install() {
     let frame = read_description(&peer, &certified);
     bank.store.start_install(certified, &frame).unwrap();
     assert_continues_from(discard_blocks(bank.restart_copy(), &start.store.get_checkpoint()), &start);
+}
+
+#[test]
+fn discards_the_snapshot_of_an_incomplete_install() {
+    let start = create_certified_bank();
+    let (transferring, mut peer) = start_transfer(&start, start.restart_copy());
+    peer.commit_block(300, peer.create_payments(500..520));
+    let certified = certify_snapshot(&peer);
+    // The second bank has no block to discard.
+    for mut bank in [transferring, start.restart_copy()] {
+        bank.store.start_install(certified.clone(), &read_description(&peer, &certified)).unwrap();
+        let mut banks = [discard_blocks(bank.restart_copy(), &start.store.get_checkpoint()), start.restart_copy()];
+        let results = banks.each_mut().map(|bank| {
+            let has_install = bank.store.resume_install().unwrap().is_some();
+            // The next snapshot is above the discarded one, and has other keys.
+            while bank.store.get_checkpoint().height <= certified.id.checkpoint.height {
+                bank.commit_block(7, Vec::new());
+            }
+            bank.commit_block(7, bank.create_payments(600..620));
+            (has_install, certify_snapshot(bank).id, bank.restart_copy().run_query(GetSnapshotStatus))
+        });
+        assert_eq!(results[0], results[1]);
+    }
+}
+
+#[test]
+fn answers_or_defers_each_query_during_a_rollback() {
+    let start = create_certified_bank();
+    let mut ahead = start.restart_copy();
+    commit_uncertified_blocks(&mut ahead);
+    let query = || GetBlocks { first_height: Height(1) };
+    let (last, expected) = (start.store.get_checkpoint(), start.run_query(query()));
+    for _ in 0..5 {
+        let bank = ahead.restart_copy();
+        let reader = bank.store.get_reader();
+        let rollback = thread::spawn(move || discard_blocks(bank, &last));
+        while !rollback.is_finished() {
+            match reader.run_query(query()) {
+                Ok(chunk) => assert!(chunk == expected),
+                Err(error) => assert_eq!(error, QueryError::NotCertified),
+            }
+        }
+        assert!(rollback.join().unwrap().run_query(query()) == expected);
+    }
 }
 
 #[test]
