@@ -70,3 +70,28 @@ With 1% loss, 30 ms round trips and 100 payments/s, the simulated p99 is 177 ms.
 
 A queue of refused payments at the worker would delay the answer that sends a wallet to another bank. Instead the admission window is up to a quarter larger for a payment with an older anchor, which retries keep.
 A full window then refuses the youngest first. A wallet can claim that advantage with an old anchor. Its gain under overload has not been measured.
+
+## Thresholds of flow control
+
+A route that becomes longer looks like a queue at first. Payments adopt the new round trip after a second and twelve round trips, catch-up after 30 seconds, and for the next 30 seconds neither adopts a still longer one.
+
+A validator also reads and imports blocks and snapshots for catch-up in threads of a low priority.
+
+A process that can get the same data from several banks asks them in turn:
+
+1. It asks the next bank when one fails, or when no byte has arrived for a delay. After three silent banks, that delay doubles with each further one.
+2. If several banks are sending, it keeps the one that will finish first and cancels the others. It returns to those if the answer is invalid. A bank that then takes twice the estimated time displaces no other again.
+3. It compares a long transfer with another bank after four delays, and then at doubling intervals, so that a faulty bank cannot hold it up by sending slowly.
+4. Once all but two banks have failed to supply a chunk of blocks or past entries, a validator waits at most 60 seconds for those two.
+
+A worker seals no batch while its earlier batches still wait for the links to a quorum. It then waits up to half as long again for the remaining banks. Batches therefore grow, which
+lowers the bytes per payment. Once these waits add up to about 200 ms within 3 seconds, the links count as full:
+
+- The worker keeps each batch open for up to 250 ms, and sends its certificate only after a second.
+- It [admits](../docs/protocol/batches.md#overload) only as many payments as were recently acknowledged in 0.6 s, once one has waited for 0.3 s.
+- Its batches omit the hints that speed up verification.
+- It waits 500 ms for the origin's copy of a missing batch before it asks another bank.
+- Its validator, as leader, lists only batches that five banks have acknowledged. It also spaces its blocks by a quarter of the view timeout, and at most 150 ms.
+
+Waits do not count while more than half of the worker's verification threads are busy, because its peers then read late for lack of processor time.
+Two faulty banks cannot cause this state by reading slowly while the five others are connected. `septet_worker_backlogged_intervals_total` counts the waits in units of 10 ms.

@@ -54,3 +54,9 @@ leader's vote. The test now asserts exactly who signed, so it cannot pass in tha
 When leaders began to anchor a burst's last payment with an empty block, the first test's set-up failed: the repeating leader proposed that
 child, and its notarization kept the block alive. The leader now proposes no child, and the assertions are unchanged. Since stable terms,
 the check of a block's suspensions rejects the repeated block too. With both checks of the round removed, a third honest bank signs and the test fails.
+
+## Why the signature does not travel with the finalize vote
+
+Signing with the finalize vote would be faster, and safe while at most two keys are faulty. But two honest banks could then sign a block that
+is abandoned, and three keys that are stolen at any later time would complete its certificate. Blocks from release 0.2.0 were signed that way, so two signatures
+of one bank at one height prove no misbehavior. Two *certificates* of one height prove that at least three banks are faulty.
