@@ -131,3 +131,13 @@ but answered the newer `GetBatch`, so as leader it supplied its own batches. It 
 
 Bank 3 sends to an honest bank, which may list those batches as leader. The simulation checks the exact counts of that case in
 `orders_a_batch_with_one_recipient_only_if_that_bank_leads`.
+
+## When a leader waits for five acknowledgements
+
+- A voter that lacks a batch 12 ms after the proposal [has its worker fetch it](../docs/protocol/batches.md#batches-that-a-leader-lists-early)
+  from the leader, and tells the leader.
+- The leader then lists only confirmed batches of that origin for the rest of its term, and sends their verified certificates
+  with the block. So a true report costs one round trip, once per term, and a false one a one-way delay.
+- It also sends certificates for control batches, for batches that it lacks itself, and beyond 128 KiB per origin and block.
+- It lists no unconfirmed batch of an origin that has one older than 50 ms, and none while a [startup nonce](../docs/protocol/ordering.md#restart-rules) is pending, since that bank's workers cannot acknowledge it yet.
+  It also lists none while its own [links are full](../docs/protocol/links.md#when-payments-exceed-the-bandwidth).
