@@ -84,3 +84,9 @@ a statement has no such witness. The honest cases use the native code, so they c
 `uniqueness_tests.rs` were derived by hand before the first run, and matched. None of this is a proof of soundness or an audit.
 
 [The review](account-circuit-review.md) has since added one constraint to the sweep.
+
+## What the circuits' tests check
+
+Tests fix the hash of each circuit. For each statement they give a witness that violates only that statement. They also check on the
+matrices that the witness and the verifier's own inputs determine every other variable. For each row of the account circuit that restricts
+those inputs, they give a witness that would pass without it.
