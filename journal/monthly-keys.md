@@ -62,3 +62,13 @@ At that rate, 132 keys take eight minutes and add 11.5 MB to the ledger.
 Decoding is slow because it decompresses 14 public shares for each key, and checks that they are in the subgroup. A custodian repeats it whenever the state changes,
 which is five times for each key during a resharing. Decoding a key set only when it is used would remove that cost without changing any encoding. It was not built,
 because the cost is a tenth of this in the first year.
+
+## Bounds on cost
+
+| Resource | Bound |
+|---|---|
+| Verification | One monthly dealing in a block, once payments are possible |
+| What a faulty bank can add to the ledger, or have verified | One valid dealing in each sharing that it could not complete without three honest banks, and one invalid dealing in each epoch |
+| Entries | Five dealings, or 87 kB, for each new key and for each key in each resharing |
+| State and snapshots | About 700 bytes for each key, and about twice that at the end of a resharing |
+| A custodian's start | It decodes that state, and reads no monthly dealing |
