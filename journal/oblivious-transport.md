@@ -85,3 +85,19 @@ The genesis has only the hash of version 0, so verifiers need not parse a direct
 - The rate limit is a token bucket that a response can put in debt, because a 2 KiB request can fetch 1 MiB. `governor` cannot charge after the fact.
 - Clients cancel their backups and hedged requests, so no forwarded request may ever reach its timeout on a connection that has silently broken. The relay therefore fetches the keys on each pooled connection every ten seconds, and discards one that does not answer.
 - Test devnets have no relays unless they ask for them, because seven schedules and two processes would add to every cluster test.
+
+## The schedule of a client's attempts
+
+| Rule | Value |
+|---|---|
+| The first hedge starts after | 100 ms and twice the measured latency, or four times that latency on a new connection. A proxy replaces the 100 ms with 1 s |
+| Each further hedge | Waits twice as long, up to eight times the first delay |
+| Hedges that do not overtake the first attempt | Are limited to a tenth of a client's requests, and one a second |
+| Requests in flight at one relay | At most 512. A further attempt waits for up to 2.5 s, or 7.5 s through a proxy, and then fails |
+| A wallet stores | The order of the relays, the latency, and the gateways that have failed in the last ten minutes, which it asks last |
+
+Status 429 is not such a failure. The client repeats the request, and spaces all its requests to that relay: each refusal doubles the interval, and each response shortens it. A request
+tries another relay after four refusals. While the client waits for the limit, it suspects no gateway, and does not turn from the hosts to the banks.
+
+A submission has no hedge, because it already goes to [three banks](../docs/api.md#choosing-banks-and-workers). It prefers the banks that have signed the newest checkpoint. If all three attempts
+fail or stay silent for 750 ms, the submission's own retries use the next relay.

@@ -39,3 +39,14 @@ runs, and no task in it waits for another, so the earlier hang remains unexplain
 A reveal of 500,000 payments stopped all commits for 1,043 ms as it ended: three recipients each synced their whole sealed
 bundle on the ledger's disk. With a sync every 8 MiB, the longest gap was 83 ms, and the reveal took 14.5 s instead of
 13.2 s (one run each).
+
+## Scheduling and timeouts of a collection
+
+The answer is the `SignedChunk` under HPKE (RFC 9180): base mode, DHKEM(X25519, HKDF-SHA256), HKDF-SHA256,
+ChaCha20-Poly1305, `info = "septet/sealed-chunk/v1"` and no associated data. Shares are deterministic, so a request can
+be repeated. A custodian divides its threads equally among calling banks, and a bank's part equally among its orders.
+
+A recipient asks all seven banks for every chunk, and decrypts a chunk at its fifth valid answer. After the last row it
+waits for the remaining answers as long again as the rows took, and at least five seconds. A bank that has not answered
+by then is reported as silent. A relay for a court cannot judge answers, so it retries for at least 15 seconds, and waits on while one arrives every five
+seconds, once for each six chunks at most. After a resharing, unfinished chunks are requested again in the new epoch.
