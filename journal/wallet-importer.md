@@ -56,3 +56,15 @@ the old copy could not pay. The four balances added up to the deposits. In anoth
 - A restore finds the unabsorbed payment of an earlier payer to a request of 0.4.0 only through a snapshot or a scan, because the seed cannot list those requests.
 - The file's list of receipts that no command has offered is dropped. `wallet receipt` still writes each.
 - The ledger lacks the batch of a row that 0.1.0 paid, and the sale of a refund of 0.2.0. Every imported payment keeps the label in its salt, so that `--confirm-new` and the shop can still ask the user.
+
+## The keys of the first circuit, with the dummy's blinding that an import does not need
+
+| Label | Context | Bytes | Use |
+|---|---|--:|---|
+| `request-tag` | `ledger_id ‖ index as u32` | 12 | The secret of a [request's tag](../docs/protocol/wallets.md#tags) |
+| `change-tag` | Nullifier 0 | 16 | The tag of output 0 |
+| `change-key` | Commitment 0 | 32 | The key of ciphertext 0 |
+| `change-blinding` | `salt` | 64 | Big-endian, modulo `p` |
+| `dummy-blinding` | Nullifier 0 | 64 | Big-endian, modulo `p`. The dummy is unflagged, at position 0. |
+| `escrow-randomness` | `salt` | 64 | `r`: little-endian, modulo the order of `G` |
+| `beneficiary-blinding` | `salt` | 32 | The blinding of a beneficiary commitment |

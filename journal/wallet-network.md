@@ -76,3 +76,9 @@ That test found three mistakes. A download of the proving key gave up at a relay
 - A host that starts while the freeze list changes in every block gets no first copy until that pauses.
 - The witness has no hold leaf, because no order creates one yet.
 - `Statistics` does not count direct connections to banks.
+
+## How many hosts a wallet asks for a context
+
+A response that fails its check counts as a failure of that host, and the client asks the next. An old context is the only lie that verifies. It could mark a payment with an unusual anchor, so the client asks two hosts and takes
+the newer context. It waits 100 ms for the second, unless that host has failed recently, and 2.2 s if the first is older than 2.5 s.
+A wallet that only needs a later anchor than that of a new certificate or of a recent context asks one host. It asks the second if the first fails, has an old context, or is silent for a hedge delay.
