@@ -90,3 +90,15 @@ a statement has no such witness. The honest cases use the native code, so they c
 Tests fix the hash of each circuit. For each statement they give a witness that violates only that statement. They also check on the
 matrices that the witness and the verifier's own inputs determine every other variable. For each row of the account circuit that restricts
 those inputs, they give a witness that would pass without it.
+
+## Counting unabsorbed self-payments
+
+The design allowed approvers to count these notes, but no balance inquiry does: `Balances::add_trace` adds only states. A comparison of the specification with the code showed this. The rule, for whoever implements it, was:
+
+> A held account can move money from subaccounts 1 to 63 into notes for itself, and never absorb them. It cannot spend that money, and it does
+> not escape a seizure either. Such a payment has a tag, and the first circuit cannot spend its note while the account is held. `sum` may therefore also include the
+> output of each self-payment that has not been absorbed, if the account has been held without interruption since that payment.
+>
+> To count such an output, the approver must have decrypted the positions of **every operation of all 64 subaccounts**, from that payment's month up to
+> the sequence number. Otherwise a subaccount that it left out could have absorbed the note and passed the money on to one that it counts. The sum would then have
+> that money twice, and the seizure would create money.

@@ -426,7 +426,7 @@ impl Ledger {
         proof
     }
 
-    /// Follows "What execution must check" of `docs/protocol/accounts.md`.
+    /// Follows "Payments" of `docs/protocol/execution.md`.
     pub fn submit_operation(&mut self, body: &OperationBody, proof: &Proof) -> Answer {
         let hash = compute_body_hash(body);
         assert_eq!(proof.0[..32], hash.0, "the proof belongs to another body");
