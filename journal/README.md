@@ -83,6 +83,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [archive](archive.md) | Moving old history to object storage. |
 | [age](age.md) | Recovery, the index, large states and committee changes in an old ledger. |
 | [storage-review](storage-review.md) | A model review of chunked states, adoption, the index's tiers and shards, and the handover. |
+| [store-final-review](store-final-review.md) | A model review of the rollback point, the prefetch from shards and the fixed segment size. |
 | [archive-reads](archive-reads.md) | Reading the archive without slowing payments. |
 | [archive-under-load](archive-under-load.md) | Runs of snapshots and the archive together. |
 

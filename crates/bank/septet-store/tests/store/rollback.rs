@@ -15,7 +15,7 @@ use septet_ledger::{
     view::{GetBlocks, GetSnapshotStatus, QueryError},
 };
 use septet_store::{Disk as _, MemoryDisk, Reader};
-use std::{io, sync::Arc, thread};
+use std::{io, sync::Arc, thread, time::Duration};
 
 /// Returns a bank whose last block is certified, and above its snapshot.
 fn create_certified_bank() -> TestBank {
@@ -72,9 +72,14 @@ fn assert_continues_from(mut bank: TestBank, start: &TestBank) {
 
 #[test]
 fn discards_many_snapshot_intervals_of_uncertified_blocks() {
-    let start = create_certified_bank();
+    let mut start = create_certified_bank();
     let mut bank = start.restart_copy();
     commit_uncertified_blocks(&mut bank);
+    // The certificate is then well above the rollback point, and only the latter stops the archiver.
+    for index in 10..20 {
+        start.commit_block(300, start.create_payments(4 * index..4 * index + 4));
+    }
+    bank.store.import_certificate(certify_checkpoint(start.store.get_checkpoint())).unwrap();
     archive_all(&mut create_archiver(&bank, &Arc::default())).unwrap();
     assert!(bank.store.get_reader().has_archived_history());
     assert_continues_from(discard_blocks(bank, &start.store.get_checkpoint()), &start);
@@ -143,6 +148,7 @@ fn answers_or_defers_each_query_during_a_rollback() {
                 Ok(chunk) => assert!(chunk == expected),
                 Err(error) => assert_eq!(error, QueryError::NotCertified),
             }
+            thread::sleep(Duration::from_micros(100));
         }
         assert!(rollback.join().unwrap().run_query(query()) == expected);
     }
