@@ -89,6 +89,8 @@ The cause is inferred, because the run's history was not kept. A sync gave a sus
 that suspicion. 1.45 payments for each balance fits the omission of whole mailboxes, and not of single messages. The last syncs ran 256 at a time on each thread, whose wallets share their suspicions, and an empty page is faster than one with receipts.
 With two real hosts and one withheld response, we reproduced the silent omission, and saw that a later read has the message.
 
+That leaves a question for the same 50 machines, since one machine has never shown these violations: are they gone once a wallet waits for a slow host and reports an unread mailbox?
+
 ## Settlement from one to eight machines per bank
 
 The traffic is that of `scale-out-steps.toml`, in rising steps of 5 s, on Zen 4. With one and two machines, the validator's machine also runs a worker. No run had a violation.
