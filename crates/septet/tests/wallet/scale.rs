@@ -159,3 +159,17 @@ async fn spends_fragmented_balance() {
     assert!(wallet.wait_for_deliveries(crate::common::TIMEOUT).await);
     assert_eq!(supplier.sync_balance().await, "50.00");
 }
+
+/// An upgraded ledger has the account circuit before the sweep circuit.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn spends_fragmented_balance_without_sweep_circuit() {
+    let network =
+        Network::start_with_genesis(|genesis| genesis.test_network.as_mut().unwrap().circuits.truncate(1), |_| {})
+            .await;
+    let (merchant, supplier) = tokio::join!(User::create(&network, 0), User::create(&network, 0));
+    network.pay_new_requests(&merchant, 6, 5).await;
+    let request = supplier.create_request("0.30", "").await;
+    let wallet = merchant.open_with_options(network.create_options(Options::for_shop()).await);
+    wallet.pay(Instruction::for_request(&request.parse().unwrap(), None).unwrap()).await.unwrap();
+    assert_eq!(wallet.get_status().available, 0);
+}

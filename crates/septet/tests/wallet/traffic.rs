@@ -73,7 +73,7 @@ pub fn set_output(body: &mut AccountBody, output: &Option<OutputNote>) {
 #[derive(Clone, Copy)]
 pub struct SimulatedProver {
     account_version: u8,
-    sweep_version: u8,
+    sweep_version: Option<u8>,
 }
 
 impl Prover for SimulatedProver {
@@ -82,9 +82,8 @@ impl Prover for SimulatedProver {
         let proofs = match task {
             ProofTask::Account(task) => ACCOUNT_SIMULATOR
                 .finish_proofs(self.account_version, &[(&ACCOUNT_SIMULATOR.start_proofs(1, rng)[0], task.0)]),
-            ProofTask::Sweep(task) => {
-                SWEEP_SIMULATOR.finish_proofs(self.sweep_version, &[(&SWEEP_SIMULATOR.start_proofs(1, rng)[0], task.0)])
-            }
+            ProofTask::Sweep(task) => SWEEP_SIMULATOR
+                .finish_proofs(self.sweep_version.unwrap(), &[(&SWEEP_SIMULATOR.start_proofs(1, rng)[0], task.0)]),
         };
         Box::pin(std::future::ready(Ok(proofs[0])))
     }
@@ -127,8 +126,11 @@ impl Traffic {
 impl Network {
     pub async fn create_prover(&self) -> SimulatedProver {
         let parameters = self.get_status().await.parameters;
-        let get_version = |circuit| parameters.find_circuit(circuit).unwrap().circuit_version;
-        SimulatedProver { account_version: get_version(&Circuit::ACCOUNT), sweep_version: get_version(&Circuit::SWEEP) }
+        let get_version = |circuit| parameters.find_circuit(circuit).map(|found| found.circuit_version);
+        SimulatedProver {
+            account_version: get_version(&Circuit::ACCOUNT).unwrap(),
+            sweep_version: get_version(&Circuit::SWEEP),
+        }
     }
 
     /// Returns `options` with simulated proofs and without delays.

@@ -283,6 +283,11 @@ impl Account {
         self.settings.max_delay_ms = max_delay_ms;
     }
 
+    /// Changes [`Settings::can_sweep`]. With `false`, the next step replaces each unsubmitted sweep by single absorptions.
+    pub fn set_can_sweep(&mut self, can_sweep: bool) {
+        self.settings.can_sweep = can_sweep;
+    }
+
     /// Returns whether the wallet has had an [`Input::Open`].
     pub fn is_started(&self) -> bool {
         self.progress.is_started

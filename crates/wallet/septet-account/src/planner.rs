@@ -1,7 +1,7 @@
 //! Chooses the next operation of each idle subaccount. A poor choice costs time, and cannot pay twice or lose money.
 
 use crate::absorption::{cancel_due_absorption, plan_due_absorption};
-use crate::attempts::start_attempt;
+use crate::attempts::{end_attempt, start_attempt};
 use crate::chains::{Action, list_subaccounts};
 use crate::holds::plan_burn;
 use crate::step::Step;
@@ -23,6 +23,7 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
         return plan_opening(account, step);
     }
     cancel_due_absorption(account, step);
+    cancel_unprovable_sweeps(account, step);
     for subaccount in list_subaccounts() {
         let chain = &account.chains[subaccount];
         if chain.attempt.is_none() && chain.is_exposed() {
@@ -51,6 +52,16 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
         }
     }
     plan_due_absorption(account, step);
+}
+
+/// Ends the unsubmitted sweeps if [`crate::Settings::can_sweep`] has become false, which frees their notes.
+fn cancel_unprovable_sweeps(account: &mut Account, step: &mut Step) {
+    while !account.settings.can_sweep
+        && let Some(subaccount) =
+            account.chains.find_attempt(|attempt| attempt.positions.len() > 1 && attempt.submissions.is_none())
+    {
+        end_attempt(account, step, subaccount);
+    }
 }
 
 /// Returns an unrecorded alias that no attempt has. It drops those of a snapshot whose payments a restart has lost,

@@ -231,6 +231,11 @@ impl SharedNetwork {
         self.fetch_newest_parameters().await?.select_circuit(is_sweep).cloned()
     }
 
+    /// Returns whether the last fetched parameters accept no sweep circuit of this software, as during an upgrade.
+    pub fn lacks_sweep_circuit(&self) -> bool {
+        self.state.ledger_data.get_parameters().is_some_and(|parameters| parameters.select_circuit(true).is_err())
+    }
+
     /// Like [`Self::fetch_circuit`], as of the last witness.
     pub fn get_circuit(&self, is_sweep: bool) -> Option<CircuitParameters> {
         self.state.ledger_data.get_parameters()?.select_circuit(is_sweep).ok().cloned()

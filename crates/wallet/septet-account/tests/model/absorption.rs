@@ -72,3 +72,18 @@ fn takes_at_most_eleven_operations_for_ten_payments_with_four_syncs_a_day() {
     println!("{operation_count} operations for {payment_count} payments");
     assert!(payment_count < operation_count && operation_count * 10 <= payment_count * 11);
 }
+
+#[test]
+fn replaces_a_sweep_by_single_absorptions_when_the_ledger_lacks_its_circuit() {
+    let mut world = create_world(SHOP, 0);
+    (0..20).for_each(|_| world.make_deposit(PAYER, 10));
+    world.run_steps();
+    assert!(
+        matches!(&world.messages[..], [message] if matches!(message.request, Request::FetchWitness { is_sweep: true, .. }))
+    );
+    world.deliver_message(0, true);
+    world.wallets[PAYER].account.as_mut().unwrap().set_can_sweep(false);
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 200)]), [Ok(200)]);
+    assert!(list_accepted(&world).iter().all(|statement| statement.positions.len() <= 1));
+    world.check_final_state();
+}

@@ -243,6 +243,8 @@ impl Store {
         let checkpoint = engine.network.get_shared().get_checkpoint();
         let is_quiet = checkpoint.is_some_and(|checkpoint| self.state.ledger_activity.record_checkpoint(&checkpoint));
         account.set_max_delay(if is_quiet { 0 } else { engine.options.settings.max_delay_ms });
+        let lacks_sweep_circuit = engine.network.get_shared().lacks_sweep_circuit();
+        account.set_can_sweep(engine.options.settings.can_sweep && !lacks_sweep_circuit);
         let mut all_inputs = self.list_leading_inputs(engine, &account, &mut writes)?;
         all_inputs.extend(inputs);
         let step = account.handle_inputs(all_inputs, engine.get_time_ms(), rand::random(), &self.records)?;
