@@ -174,6 +174,35 @@ fn list_pending_moves(account: &Account) -> impl Iterator<Item = Amount> {
     attempts.filter_map(|(_, attempt)| if let Action::Move(amount) = attempt.action { Some(amount) } else { None })
 }
 
+/// Starts one operation that merges the balances of `idle` in pairs, and returns whether it has. The caller has found that
+/// none of those subaccounts can make the next payment, even with a note.
+///
+/// A batch that spends nearly all funds needs the remainder of each subaccount. Pairs merge those concurrently, in a
+/// logarithmic number of rounds, whereas [`plan_gathering`] absorbs one at a time unless it can sweep.
+fn plan_merge(account: &mut Account, step: &mut Step, idle: &[Subaccount]) -> bool {
+    if account.payments.count_waiting() < 2 || account.settings.can_sweep || !can_pay_in_parallel(account) {
+        return false;
+    }
+    let get_balance = |subaccount: Subaccount| account.chains[subaccount].get_balance();
+    // The smallest balances stay where they are if the pending payments do not need them.
+    let (surplus, mut total) = (account.get_funds().saturating_sub(account.payments.get_total()), 0);
+    let is_surplus = |&&subaccount: &&Subaccount| {
+        total += get_balance(subaccount);
+        total <= surplus
+    };
+    let required = &idle[idle.iter().take_while(is_surplus).count()..];
+    let (subaccount, action, positions) = match (required, account.notes.list_free().next_back()) {
+        ([.., richest], Some((_, position))) => (*richest, Action::Gather, vec![position]),
+        // Each pending move needs an idle subaccount that absorbs its note.
+        ([poorest, others @ ..], None) if others.len() > list_pending_moves(account).count() => {
+            (*poorest, Action::Move(Amount(get_balance(*poorest) as u64)), Vec::new())
+        }
+        _ => return false,
+    };
+    start_attempt(account, step, subaccount, (action, None), positions);
+    true
+}
+
 /// Works on the oldest waiting payment, and returns whether the planner can continue without an answer.
 fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
     let Some(instruction) = account.payments.get_next_waiting() else { return false };
@@ -195,10 +224,11 @@ fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
     // Halving the richest subaccount doubles the number that can pay in each round.
     let unfunded_count = idle.iter().filter(|&&subaccount| get_balance(subaccount) + note_amount < amount).count();
     let busy_count = account.chains.list_attempts().count();
+    let has_long_queue = account.payments.count_waiting() >= MIN_PAYMENTS_PER_SUBACCOUNT * (busy_count + 2);
     if let Some(&richest) = idle.last()
         && can_pay_in_parallel(account)
         && unfunded_count > list_pending_moves(account).count()
-        && account.payments.count_waiting() >= MIN_PAYMENTS_PER_SUBACCOUNT * (busy_count + 2)
+        && has_long_queue
         && get_balance(richest) / 2 >= amount
     {
         let half = Amount((get_balance(richest) / 2) as u64);
@@ -208,6 +238,9 @@ fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
 
     let may_pay = |subaccount: &&Subaccount| can_pay_in_parallel(account) || **subaccount == Subaccount::MAIN;
     let Some(&payer) = idle.iter().filter(may_pay).find(|&&payer| get_balance(payer) + note_amount >= required) else {
+        if !has_long_queue && plan_merge(account, step, &idle) {
+            return true;
+        }
         plan_gathering(account, step, required, &idle);
         return false;
     };

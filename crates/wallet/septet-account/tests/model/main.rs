@@ -9,4 +9,5 @@ mod random;
 mod receiving;
 mod scenarios;
 mod setup;
+mod timing;
 mod world;
