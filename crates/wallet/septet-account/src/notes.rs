@@ -42,7 +42,6 @@ pub(crate) struct Notes {
     /// The flagged and the exposed notes, which are absorbed at once.
     urgent: BTreeSet<u64>,
     total: u128,
-    free_total: u128,
     flagged_count: usize,
 }
 
@@ -56,10 +55,6 @@ impl crate::Account {
 impl Notes {
     pub fn get_total(&self) -> u128 {
         self.total
-    }
-
-    pub fn get_free_total(&self) -> u128 {
-        self.free_total
     }
 
     pub fn count_notes(&self) -> usize {
@@ -145,10 +140,8 @@ impl Notes {
 
     pub fn reserve_note(&mut self, position: u64) {
         self.urgent.remove(&position);
-        if let Some(UnspentNote { note, .. }) = self.notes.get(&position)
-            && self.free.remove(&(note.amount, position))
-        {
-            self.free_total -= u128::from(note.amount);
+        if let Some(UnspentNote { note, .. }) = self.notes.get(&position) {
+            self.free.remove(&(note.amount, position));
         }
     }
 
@@ -166,8 +159,8 @@ impl Notes {
     fn add_unreserved(&mut self, position: u64, UnspentNote { note, is_exposed, .. }: UnspentNote) {
         if is_exposed || note.is_registered {
             self.urgent.insert(position);
-        } else if self.free.insert((note.amount, position)) {
-            self.free_total += u128::from(note.amount);
+        } else {
+            self.free.insert((note.amount, position));
         }
     }
 }

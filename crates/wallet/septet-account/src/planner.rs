@@ -268,7 +268,8 @@ fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
     true
 }
 
-/// Raises one subaccount's balance toward `required`, from the free notes and then from the other `idle` subaccounts.
+/// Raises one subaccount's balance toward `required`, from the free notes of one sweep and then from the other `idle`
+/// subaccounts.
 pub(crate) fn plan_gathering(account: &mut Account, step: &mut Step, required: u128, idle: &[Subaccount]) {
     let richest = list_subaccounts()
         .max_by_key(|&subaccount| (account.chains[subaccount].get_balance(), std::cmp::Reverse(subaccount)));
@@ -276,14 +277,18 @@ pub(crate) fn plan_gathering(account: &mut Account, step: &mut Step, required: u
     if !idle.contains(&target) {
         return;
     }
-    let mut expected = account.chains[target].get_balance()
-        + account.notes.get_free_total()
-        + list_pending_moves(account).sum::<u128>();
+    let balance = account.chains[target].get_balance();
+    let note_amounts = account.notes.list_free().rev().take(SWEEP_NOTE_COUNT).map(|(amount, _)| amount);
+    let mut expected = balance + note_amounts.chain(list_pending_moves(account)).sum::<u128>();
     for &source in idle.iter().rev().filter(|&&source| source != target) {
         if let Some(head) = account.chains[source].head.filter(|head| head.state.balance.0 > 0 && expected < required) {
             expected += u128::from(head.state.balance);
             start_attempt(account, step, source, (Action::Move(head.state.balance), None), Vec::new());
         }
+    }
+    // The target stays idle for a moved note that suffices, or else another subaccount's sweep could take that note.
+    if list_pending_moves(account).any(|amount| balance + u128::from(amount) >= required) {
+        return;
     }
     let positions = select_notes(account, target, account.notes.list_free().rev());
     plan_absorption(account, step, target, Action::Gather, positions);

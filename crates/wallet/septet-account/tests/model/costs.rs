@@ -1,7 +1,7 @@
 //! Counts the operations, requests and records that the common jobs take.
 
 use crate::setup::*;
-use crate::world::{Counts, World, create_payment, create_receipt_input, create_withdrawal};
+use crate::world::{Counts, Message, World, create_id, create_payment, create_receipt_input, create_withdrawal};
 use rand::RngExt;
 use septet_account::*;
 
@@ -118,6 +118,58 @@ fn sweeps_sales_in_linear_work_and_withdraws_meanwhile() {
         counts
     });
     assert_linear([&small, &large]);
+}
+
+/// Delivers all messages except the proofs of sweeps, which take the longest, until no other work remains.
+fn run_until_only_sweeps_remain(world: &mut World) {
+    let is_sweep = |message: &Message| matches!(message.request, Request::Prove(ProofTask::Sweep(_)));
+    world.run_steps();
+    while let Some(index) = world.messages.iter().position(|message| !is_sweep(message)) {
+        world.deliver_message(index, false);
+        world.run_steps();
+    }
+}
+
+/// Returns a shop with a sale of 10,000 in a subaccount other than 0, and a refund of half that sale.
+fn create_shop_with_refund() -> (World, Instruction) {
+    let mut world = create_world(Settings { max_delay_ms: 0, ..SHOP }, 0);
+    for amount in [1, 10_000] {
+        world.make_deposit(PAYER, amount);
+        (world.get_balance(PAYER).note_count..15).for_each(|_| world.make_deposit(PAYER, 1));
+        world.run_until_idle();
+        assert_eq!(world.get_balance(PAYER).note_count, 0);
+    }
+    world.ledger.accepted.clear();
+    let refund = pay_request(&world.create_request(1, 0, 5_000, u64::MAX)).with_id(create_id(0));
+    (world, refund.with_limited_group(PaymentGroup::derive("sale"), septet_crypto::Amount(10_000)))
+}
+
+/// Sales arrive during each sweep. The sweeps of other subaccounts must not take the note that was moved for the refund.
+#[test]
+fn pays_a_large_refund_among_small_sales() {
+    let (mut world, refund) = create_shop_with_refund();
+    (0..8).for_each(|_| world.make_deposit(PAYER, 1));
+    world.pay_instructions(PAYER, vec![refund]);
+    for _ in 0..4 {
+        for _ in 0..24 {
+            run_until_only_sweeps_remain(&mut world);
+            world.make_deposit(PAYER, 1);
+        }
+        (0..world.messages.len()).for_each(|_| world.deliver_message(0, false));
+    }
+    assert_eq!(take_results(&mut world, PAYER), [Ok(5_000)]);
+    world.check_final_state();
+}
+
+/// Subaccount 0 would need 32 sweeps in sequence for the amount, while no other subaccount absorbs a note.
+#[test]
+fn pays_a_large_refund_before_it_sweeps_a_backlog() {
+    let (mut world, refund) = create_shop_with_refund();
+    (0..600).for_each(|_| world.make_deposit(PAYER, 10));
+    world.pay_instructions(PAYER, vec![refund]);
+    run_until_only_sweeps_remain(&mut world);
+    assert_eq!(take_results(&mut world, PAYER), [Ok(5_000)]);
+    world.check_final_state();
 }
 
 #[test]
