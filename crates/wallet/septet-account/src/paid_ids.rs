@@ -59,6 +59,14 @@ pub(crate) fn add_alias(step: &mut Step, alias: PaymentId) -> bool {
     is_new
 }
 
+/// Forgets `alias`, and returns the next alias with its caller key.
+pub(crate) fn remove_alias(step: &mut Step, alias: PaymentId) -> Option<PaymentId> {
+    let [request_key, caller_key] = alias.to_keys();
+    step.update_list(IndexKey::Aliases(request_key), |ids: &mut Vec<PaymentId>| ids.retain(|&id| id != alias));
+    step.update_list(IndexKey::CallerKey(caller_key), |keys: &mut Vec<Key>| keys.retain(|&key| key != request_key));
+    step.read_list(IndexKey::CallerKey(caller_key)).first().map(|&key| PaymentId::from_keys(key, caller_key))
+}
+
 /// Forgets a lost payment, and returns the aliases that it had.
 pub(crate) fn remove_payment(step: &mut Step, sent: &SentPayment) -> Vec<PaymentId> {
     let request_key = sent.id.get_request_key();

@@ -76,6 +76,9 @@ fn select_alias(account: &mut Account, step: &mut Step) -> Option<PaymentId> {
             return Some(alias);
         }
         account.payments.remove_unrecorded_alias(step, alias);
+        if let Some(next_alias) = paid_ids::remove_alias(step, alias) {
+            account.payments.add_unrecorded_alias(step, next_alias);
+        }
     }
 }
 

@@ -409,6 +409,46 @@ fn ignores_the_alias_of_a_lost_payment_in_a_snapshot() {
     assert_eq!(world.get_balance(PAYER).job_count, 0);
 }
 
+/// The user repeats both commands after the restart, so the ledger must get the alias of the new payment.
+#[test]
+fn records_a_name_again_whose_alias_in_a_snapshot_was_ignored() {
+    let mut world = create_world(SHOP, 100);
+    let earlier_ledger = world.ledger.clone();
+    let id = name_request_while_frozen(&mut world);
+    let snapshot = world.get_account(PAYER).create_snapshot(1_000).unwrap();
+    world.lose_blocks(&earlier_ledger);
+    restore_wallet(&mut world, PAYER);
+    world.read_mailbox(PAYER);
+    world.wallets[PAYER].inputs.push(Input::MergeSnapshot(snapshot));
+    world.run_until_idle();
+    let [first, second] = [0, 1].map(|number| pay_request(&world.create_request(1, number, 5, u64::MAX)));
+    for instruction in [first.clone(), first.with_id(id)] {
+        assert_eq!(run_payments(&mut world, PAYER, vec![instruction]), [Ok(5)]);
+    }
+    restore_wallet(&mut world, PAYER);
+    world.read_mailbox(PAYER);
+    assert_eq!(run_payments(&mut world, PAYER, vec![second.with_id(id)]), [Ok(5)]);
+    assert_eq!(count_payments(&world), 1);
+}
+
+/// The call arrives before the scan, while the alias of the lost payment has its name.
+#[test]
+fn records_a_name_of_an_ignored_alias_for_another_paid_request() {
+    let mut world = create_world(SHOP, 100);
+    let [first, second] = [1, 2].map(|number| pay_request(&world.create_request(1, number, 5, u64::MAX)));
+    assert_eq!(run_payments(&mut world, PAYER, vec![first.clone()]), [Ok(5)]);
+    let earlier_ledger = world.ledger.clone();
+    let id = name_request_while_frozen(&mut world);
+    let snapshot = world.get_account(PAYER).create_snapshot(1_000).unwrap();
+    world.lose_blocks(&earlier_ledger);
+    restore_wallet(&mut world, PAYER);
+    world.wallets[PAYER].inputs.push(Input::MergeSnapshot(snapshot));
+    assert_eq!(run_payments(&mut world, PAYER, vec![first.with_id(id)]), [Ok(5)]);
+    restore_wallet(&mut world, PAYER);
+    assert_eq!(run_payments(&mut world, PAYER, vec![second.with_id(id)]), [Ok(5)]);
+    assert_eq!(count_payments(&world), 1);
+}
+
 #[test]
 fn finds_a_marker_after_a_restore_and_lost_blocks() {
     let mut world = create_world(SHOP, 100);
