@@ -13,7 +13,7 @@ use septet_proof::circuit::Circuit;
 use septet_wallet::{ConnectionSettings, HistoryEntry, Instruction, Memo, Options, PaymentId, SyncOptions};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::{fs, process::Stdio, sync::Arc};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc, oneshot};
 
 impl User {
     /// Syncs, and returns the references of the payments that the sync reports as received.
@@ -243,6 +243,46 @@ async fn lets_the_other_host_decide_a_provisional_gap_after_a_restore() {
     network.wipe_hosts(|service| service.name == "host-2").await;
     other_payee.run_command(&RESTORE_WITHOUT_SCAN).await;
     wait_until("the wallet warns", async || other_payee.sync_without_scan().await.1).await;
+}
+
+/// No bank gets a submission, as during a freeze, so only a snapshot can have the markers.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stores_another_snapshot_for_a_marker_that_is_recorded_during_an_upload() {
+    let network = Network::start().await;
+    let user = User::create(&network, 0).await;
+    let (wallet, markers) = (user.open_wallet(), ["first", "second"].map(PaymentId::from_name));
+    wallet.sync(SyncOptions::default()).await.unwrap();
+    user.gateways
+        .set_policy(|exchange| if exchange.is_submission() { Behavior::DropRequest } else { Behavior::Forward });
+    wallet.record_marker(markers[0]).await.unwrap();
+    let (request_sender, mut held_requests) = mpsc::unbounded_channel();
+    user.gateways.set_host_policy(move |request| {
+        let (sender, receiver) = oneshot::channel::<()>();
+        if request.path == "/v1/mailbox" {
+            request_sender.send(sender).ok();
+        }
+        HostBehavior::ForwardAfter(receiver)
+    });
+    let record_marker = async {
+        let _held_request = held_requests.recv().await;
+        wallet.record_marker(markers[1]).await.unwrap();
+        drop(held_requests);
+    };
+    tokio::join!(retry_until_ok(async || wallet.store_snapshot().await), record_marker);
+    retry_until_ok(async || wallet.store_snapshot().await).await;
+    wallet.close().unwrap();
+    user.delete_wallet().await;
+    user.forward_requests();
+    user.run_command(&RESTORE_WITHOUT_SCAN).await;
+    // A sync on a slow machine can end before the second host answers.
+    wait_until("the restored wallet has both markers", async || {
+        user.sync_without_scan().await;
+        let wallet = user.open_wallet();
+        let flags = wallet.find_markers(markers.to_vec()).await.unwrap();
+        wallet.close().unwrap();
+        flags == [true; 2]
+    })
+    .await;
 }
 
 /// The second host never fails a poll, so the listener has no outage, in which it would read both mailboxes.

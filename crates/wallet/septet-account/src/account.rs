@@ -329,9 +329,9 @@ impl Account {
         Step::run_query(reader, 0, |step| paid_ids::has_caller_key(step, id.get_caller_key()))
     }
 
-    /// Returns whether the wallet has aliases or markers that the ledger lacks. Its snapshot names them.
-    pub fn has_unrecorded_aliases(&self) -> bool {
-        self.payments.list_unrecorded_aliases().len() > 0
+    /// Lists the aliases and the markers that the ledger lacks. The wallet's snapshot names them.
+    pub fn list_unrecorded_aliases(&self) -> BTreeSet<PaymentId> {
+        self.payments.list_unrecorded_aliases().collect()
     }
 
     /// Lists the committed payments of `group`. An old copy knows them all after its first [`crate::Event::Synced`].

@@ -153,14 +153,17 @@ impl Wallet {
             let account = store.account.as_ref().filter(|_| store.state.is_snapshot_outdated);
             Ok(account.and_then(|account| {
                 let snapshot = account.create_snapshot(septet_wallet_network::MAX_SNAPSHOT_BYTES)?;
-                Some((store.state.feed_end, network.store_snapshot(snapshot, account.get_balance().may_lack_payments)))
+                let upload = network.store_snapshot(snapshot, account.get_balance().may_lack_payments);
+                Some((store.state.feed_end, account.list_unrecorded_aliases(), upload))
             }))
         };
-        let Some((feed_end, upload)) = self.engine.read_store(start).await? else { return Ok(()) };
+        let Some((feed_end, aliases, upload)) = self.engine.read_store(start).await? else { return Ok(()) };
         upload.await?;
         let finish = move |draft: &mut Draft<'_>| {
-            let state = &mut draft.store.state;
-            state.is_snapshot_outdated = state.feed_end != feed_end || !draft.inputs.is_empty();
+            let Store { state, account, .. } = &mut *draft.store;
+            let has_new_alias =
+                account.as_ref().is_some_and(|account| !account.list_unrecorded_aliases().is_subset(&aliases));
+            state.is_snapshot_outdated = state.feed_end != feed_end || has_new_alias || !draft.inputs.is_empty();
             Ok(())
         };
         self.engine.run_command(Vec::new(), finish).await
@@ -169,7 +172,8 @@ impl Wallet {
     /// Tries to store a snapshot if a freeze keeps aliases from the ledger, so that a restore has them.
     pub(super) async fn store_frozen_aliases(&self) {
         let request_snapshot = |draft: &mut Draft<'_>| {
-            let has_aliases = draft.store.account.as_ref().is_some_and(Account::has_unrecorded_aliases);
+            let has_aliases =
+                draft.store.account.as_ref().is_some_and(|account| !account.list_unrecorded_aliases().is_empty());
             draft.store.state.is_snapshot_outdated |= has_aliases;
             Ok(has_aliases)
         };
