@@ -1,17 +1,18 @@
 //! A server's TLS certificate and key.
 
-use std::{ops::RangeInclusive, path::Path, sync::Arc};
+use std::{fs, ops::RangeInclusive, path::Path, sync::Arc};
 
-use anyhow::{Context as _, Result};
+use anyhow::{Context as _, Result, bail, ensure};
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
         ServerConfig,
         crypto::aws_lc_rs,
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject as _},
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
         server::NoServerSessionStorage,
     },
 };
+use zeroize::Zeroizing;
 
 /// A certificate chain and its private key.
 #[derive(Clone)]
@@ -24,12 +25,11 @@ impl TlsIdentity {
     /// Reads a PEM certificate chain, leaf first, and its PEM private key.
     pub fn load(certificate_path: &Path, key_path: &Path) -> Result<Self> {
         let describe_certificate = || format!("cannot read the TLS certificate {}", certificate_path.display());
-        let chain: Vec<_> = CertificateDer::pem_file_iter(certificate_path)
-            .and_then(Iterator::collect)
-            .with_context(describe_certificate)?;
+        let chain = read_pem_file(certificate_path, "PEM certificate").with_context(describe_certificate)?;
         let validity = parse_validity(&chain).with_context(describe_certificate)?;
-        let key = PrivateKeyDer::from_pem_file(key_path)
-            .with_context(|| format!("cannot read the TLS private key {}", key_path.display()))?;
+        let key = read_pem_file::<PrivateKeyDer>(key_path, "unencrypted PEM private key")
+            .with_context(|| format!("cannot read the TLS private key {}", key_path.display()))?
+            .swap_remove(0);
         let mut config = ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
             .with_safe_default_protocol_versions()?
             .with_no_client_auth()
@@ -48,6 +48,23 @@ impl TlsIdentity {
     pub fn get_validity(&self) -> RangeInclusive<i64> {
         self.validity.clone()
     }
+}
+
+/// Returns the objects of type `T` in the file at `path`, and fails with `object_name` if there is none.
+fn read_pem_file<T: PemObject>(path: &Path, object_name: &str) -> Result<Vec<T>> {
+    let bytes = Zeroizing::new(fs::read(path)?);
+    ensure!(!bytes.trim_ascii().is_empty(), "the file is empty");
+    // A byte order mark would hide the object that follows it, and concatenated files can have one each.
+    let mut pem = Zeroizing::new(Vec::with_capacity(bytes.len()));
+    for line in bytes.split_inclusive(|&byte| byte == b'\n') {
+        pem.extend_from_slice(line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line));
+    }
+    let objects: Vec<_> = T::pem_slice_iter(&pem).collect::<Result<_, _>>()?;
+    if objects.is_empty() {
+        ensure!(str::from_utf8(&bytes).is_ok(), "the file is not UTF-8 text; convert DER or UTF-16 to PEM");
+        bail!("the file has no {object_name}");
+    }
+    Ok(objects)
 }
 
 /// Ignores certificates above the leaf's issuer, since a client can end the path at a root of its own.

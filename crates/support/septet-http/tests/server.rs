@@ -69,6 +69,40 @@ async fn serves_both_versions_with_tls_and_rejects_mismatched_key() {
     assert_echo(create_builder(), &url, Version::HTTP_2).await;
 }
 
+#[test]
+fn loads_pem_files_with_byte_order_marks_and_names_other_formats() {
+    let directory = tempfile::tempdir().unwrap();
+    let (certificate_path, key_path) = (directory.path().join("certificate.pem"), directory.path().join("key.pem"));
+    let load_identity = |certificate: &[u8], key: &[u8]| {
+        std::fs::write(&certificate_path, certificate).unwrap();
+        std::fs::write(&key_path, key).unwrap();
+        TlsIdentity::load(&certificate_path, &key_path)
+    };
+    let leaf = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let (certificate, key) = (leaf.cert.pem(), leaf.signing_key.serialize_pem());
+    let mut issuer = rcgen::CertificateParams::default();
+    issuer.not_after = rcgen::date_time_ymd(2038, 1, 1);
+    let issuer_pem = issuer.self_signed(&leaf.signing_key).unwrap().pem();
+    let chain = format!("\u{feff}{certificate}\u{feff}{issuer_pem}").replace('\n', "\r\n");
+    let identity = load_identity(chain.as_bytes(), format!("\u{feff}{key}").as_bytes()).unwrap();
+    assert_eq!(*identity.get_validity().end(), issuer.not_after.unix_timestamp());
+
+    let utf16 = Vec::from_iter(format!("\u{feff}{certificate}").encode_utf16().flat_map(u16::to_le_bytes));
+    let (certificate, key) = (certificate.as_bytes(), key.as_bytes());
+    for (certificate, key, expected) in [
+        (&b"\n"[..], key, "certificate.pem: the file is empty"),
+        (leaf.cert.der(), key, "certificate.pem: the file is not UTF-8 text"),
+        (&utf16, key, "certificate.pem: the file is not UTF-8 text"),
+        (key, key, "certificate.pem: the file has no PEM certificate"),
+        (certificate, b"", "key.pem: the file is empty"),
+        (certificate, &leaf.signing_key.serialize_der(), "key.pem: the file is not UTF-8 text"),
+        (certificate, certificate, "key.pem: the file has no unencrypted PEM private key"),
+    ] {
+        let message = format!("{:#}", load_identity(certificate, key).err().unwrap());
+        assert!(message.contains(expected), "expected {expected:?} in {message:?}");
+    }
+}
+
 #[tokio::test]
 async fn closes_idle_and_incomplete_requests() {
     let timeout = Duration::from_millis(500);
