@@ -111,13 +111,18 @@ fn reports_each_end_of_a_transfer_once() {
     let mut events = Vec::new();
     for _ in 0..2 {
         insert_transfer(connection, refund.clone()).unwrap();
-        (0..2).for_each(|_| fail_transfer(connection, &refund, &Failure::new("insufficient_funds", "")).unwrap());
-        events.extend(take_events(connection));
+        // A second event would replace an undelivered one, so each is taken at once.
+        for _ in 0..2 {
+            fail_transfer(connection, &refund, &Failure::new("insufficient_funds", "")).unwrap();
+            events.extend(take_events(connection));
+        }
     }
     insert_transfer(connection, refund.clone()).unwrap();
     let payment = create_refund_payment(refund.derive_payment_id(), 2, 10, PaymentLabel::Unmarked);
-    (0..2).for_each(|_| drop(settle_transfer(connection, &payment).unwrap()));
-    events.extend(take_events(connection));
+    for _ in 0..2 {
+        settle_transfer(connection, &payment).unwrap();
+        events.extend(take_events(connection));
+    }
     assert_eq!(list_types(&events), ["refund.failed", "refund.failed", "refund.paid"]);
     assert_ne!(events[0].0, events[1].0);
     assert_eq!(events[2].1["timestamp"], "1970-01-01T00:00:00.002Z");
