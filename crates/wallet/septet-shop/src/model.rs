@@ -188,7 +188,7 @@ pub struct Status {
     pub restore_remaining_output_count: Option<u64>,
     /// The time up to which payments have been looked for.
     pub synced_time_ms: Option<u64>,
-    /// The failure of the wallet's last attempt to sync, pay or merge. It tries again.
+    /// The failure of the wallet's last attempt to sync, pay or absorb notes. It tries again.
     pub error: Option<Failure>,
     /// The number of webhook events that the receiver has not acknowledged, counted up to 10,000.
     pub pending_event_count: usize,

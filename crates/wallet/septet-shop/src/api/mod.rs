@@ -86,7 +86,7 @@ pub fn create_router(shop: Arc<Shop>) -> Router {
         .with_state(shop)
 }
 
-/// Returns the balance, the backlog of unmerged notes and the wallet's health.
+/// Returns the balance, the backlog of unabsorbed notes and the wallet's health.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, description = "Success", body = Status), ApiError))]
 async fn get_status(State(shop): ShopState) -> Result<Json<Status>> {
     let pending_event_count = shop.database.run_operation(count_pending_events).await?;
