@@ -196,6 +196,7 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 | [commit-path-review](commit-path-review.md) | A review of the commit path, snapshots and committee changes. |
 | [recovery-and-arithmetic-review](recovery-and-arithmetic-review.md) | A review of state transfer, the archive, the portable verifier and identity recovery. |
 | [console-and-wallet-review](console-and-wallet-review.md) | A review of the console and the wallet. |
+| [wallet-final-review](wallet-final-review.md) | A review of the last fixes in 0.4.0 to refunds, snapshots and tokens. |
 | [wallet-review](wallet-review.md) | A review of the fixes in 0.4.0 to the wallet, the shop, payrolls and the HTTP server. |
 | [books-review](books-review.md) | A review of payout files, batches of deposits, service accounts and the courts' signatures. |
 | [console-final-review](console-final-review.md) | A review of the anchors of payout periods, truncated statements and approved batches. |

@@ -64,4 +64,4 @@ A model that had not written this code read it, and ran a shop with odd input: t
 | An undelivered `refund.failed` was sent after the `refund.paid` of the same id, since new events precede postponed ones | Fixed. It is deleted when the transfer is pending again or paid. An attempt in flight can still arrive late |
 | A call that waited for a request returned `expired` only at the end of `wait_seconds`: after 20 s for a request of 2 s | Fixed |
 | A token with the id `.` or `..` could not be revoked with `curl`, which normalizes the path | Such an id is refused |
-| A certificate file that is empty, is in DER or starts with a byte order mark is refused with "peer sent no certificates" | Not changed. The message names the file, but not the cause |
+| A certificate file that is empty, is in DER or starts with a byte order mark is refused with "peer sent no certificates" | Fixed in a [later review](wallet-final-review.md) |
