@@ -359,6 +359,11 @@ impl Ledger {
         (floor > 0).then_some(HeldAmounts { floor: Amount(floor), seized: Amount(seized) })
     }
 
+    /// Returns whether the ledger has restarted, and its tree lacks one of `positions`.
+    pub fn has_lost_position(&self, positions: &[u64]) -> bool {
+        !self.restarts.is_empty() && positions.iter().any(|&position| position >= self.tree.frontier.note_count())
+    }
+
     pub fn fetch_witness(&mut self, account: AccountId, positions: &[u64], is_sweep: bool) -> Witness {
         let note_count = self.tree.frontier.note_count();
         let (month, root) = (Month((self.time_ms / MONTH_MS) as u16), self.tree.frontier.compute_root());

@@ -410,6 +410,8 @@ impl World {
         let to_answer =
             |delivery: Option<Delivery>| delivery.map_or(Answer::Absent, |delivery| Answer::Output(delivery.into()));
         match request {
+            // A wallet can plan to absorb an imported note before its read shows that a restart has lost the note.
+            Request::FetchWitness { positions, .. } if self.ledger.has_lost_position(positions) => Answer::Failed,
             Request::FetchWitness { positions, is_sweep } => {
                 Answer::Witness(self.ledger.fetch_witness(account_id, positions, *is_sweep).into())
             }
