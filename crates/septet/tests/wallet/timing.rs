@@ -6,11 +6,14 @@
 
 use crate::common::wait_until;
 use crate::network::Network;
+use crate::shop::load::{Customers, read_setting};
 use crate::traffic::create_output;
-use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
+use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, wrap_command};
 use futures::{StreamExt, stream};
+use septet_crypto::Address;
 use serde_json::Value;
 use std::time::{Duration, Instant};
+use x25519_dalek::{X25519_BASEPOINT_BYTES, x25519};
 
 pub fn format_percentiles(mut durations: Vec<Duration>) -> String {
     durations.sort();
@@ -151,4 +154,47 @@ async fn measure_payroll() {
     measure_command(&user, "after those 1,000 payments", &["restore", "--seed-file", "seed.txt"]).await;
     user.delete_wallet().await;
     measure_command(&user, "after those 1,000 payments, by tags", &RESTORE_WITHOUT_SCAN).await;
+}
+
+/// Pays `SEPTET_ROW_COUNT` addresses on 16 cores, beside `SEPTET_OTHER_RATE` other payments/s. The first command is
+/// killed after `SEPTET_KILL_SECONDS`.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+#[ignore = "a benchmark"]
+async fn measure_interrupted_payroll() {
+    let row_count = u64::from(read_setting("SEPTET_ROW_COUNT", 10_000));
+    let kill_delay = Duration::from_secs(read_setting("SEPTET_KILL_SECONDS", 120).into());
+    let network = Network::start().await;
+    // Row n pays n whole units, so the final balance of 1.00 detects a missing or repeated row.
+    let employer = User::create_direct(&network, 100 * (row_count * (row_count + 1) / 2 + 1), None).await;
+    let format_row = |(account_id, amount)| {
+        format!("{},{amount}\n", Address { account_id, encryption_key: x25519(rand::random(), X25519_BASEPOINT_BYTES) })
+    };
+    let account_ids = network.register_other_accounts(row_count as usize).await;
+    let rows = String::from_iter(account_ids.into_iter().zip(1u64..).map(format_row));
+    employer.write_file("payroll.csv", format!("payee,amount\n{rows}"));
+    let pay_rows = async || {
+        let command = employer.create_command(&["pay", "--batch", "payroll.csv", "--id", "1", "--json"]);
+        let output = wrap_command(&["taskset", "--cpu-list", "0-15"], command).output().await.unwrap();
+        assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        serde_json::from_slice::<Value>(&output.stdout).unwrap()["paid_count"].take()
+    };
+    let measure = async {
+        let start = Instant::now();
+        let result = tokio::time::timeout(kill_delay, pay_rows()).await;
+        result.expect_err("the payroll ended within SEPTET_KILL_SECONDS");
+        // The killed process holds the wallet's lock until it has exited.
+        wait_until("the wallet opens", async || employer.try_command(&["sync"]).await.is_ok()).await;
+        println!("killed after {kill_delay:?}, synced after {:.1?}", start.elapsed());
+        let paid_count = pay_rows().await;
+        println!("{row_count} rows paid after {:.1?}, {paid_count} of them by the second command", start.elapsed());
+        let start = Instant::now();
+        assert_eq!(pay_rows().await, 0);
+        println!("a third command paid nothing in {:.1?}", start.elapsed());
+        assert_eq!(employer.sync_balance().await, "1.00");
+    };
+    let customers = Customers::create(&network).await;
+    tokio::select! {
+        () = measure => {}
+        () = customers.run_other_payments(read_setting("SEPTET_OTHER_RATE", 1_000)) => {}
+    }
 }

@@ -226,18 +226,21 @@ impl Network {
         committed
     }
 
-    /// Registers `count` accounts of other people.
-    pub async fn register_other_accounts(&self, count: usize) {
+    /// Registers `count` accounts of other people, and returns their ids.
+    pub async fn register_other_accounts(&self, count: usize) -> Vec<AccountId> {
         let consoles = BankId::ALL.map(|bank| self.sign_in(bank, OfficerRole::Maker));
-        let register_account = async |console: &ConsoleClient| {
+        let register_account = async |(console, bank): (&ConsoleClient, BankId)| {
             let account_key = SpendingKey::generate(&mut rand::rng()).derive_account_key();
             console
                 .register_customer(&RegistrationRequest { account_key, identity: create_identity(1) })
                 .await
                 .unwrap();
+            AccountId::derive(&account_key, bank)
         };
-        stream::iter(consoles.iter().cycle().take(count)).for_each_concurrent(112, register_account).await;
+        let registrations = stream::iter(consoles.iter().zip(BankId::ALL).cycle().take(count)).map(register_account);
+        let account_ids = registrations.buffer_unordered(112).collect().await;
         self.wait_for_all_banks().await;
+        account_ids
     }
 
     /// Pays `amount` to each of `count` new requests of `user`.

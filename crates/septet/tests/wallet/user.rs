@@ -19,6 +19,15 @@ pub fn get_text(value: &Value) -> String {
     value.as_str().unwrap_or_else(|| panic!("expected a string, found {value}")).to_owned()
 }
 
+/// Returns `command` as the arguments of the program and options in `wrapper`.
+pub fn wrap_command(wrapper: &[&str], command: Command) -> Command {
+    let (inner, mut command) = (command.into_std(), Command::new(wrapper[0]));
+    command.args(&wrapper[1..]).arg(inner.get_program()).args(inner.get_args());
+    command.current_dir(inner.get_current_dir().unwrap()).env_remove("SEPTET_WALLET").kill_on_drop(true);
+    command.envs(inner.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    command
+}
+
 pub struct User {
     pub gateways: Arc<Gateways>,
     /// The proxy that leads to the wallet's own relay.

@@ -23,7 +23,7 @@ const OTHER_BATCH_SIZE: u32 = 50;
 const REAL_PAYMENT_COUNT: usize = 20;
 const STATUS_SAMPLE_COUNT: u32 = 10;
 
-fn read_setting(name: &str, default: u32) -> u32 {
+pub fn read_setting(name: &str, default: u32) -> u32 {
     std::env::var(name).map_or(default, |text| text.parse().unwrap())
 }
 
@@ -35,14 +35,14 @@ async fn run_schedule<T>(count: u32, interval: Duration, task: impl AsyncFn(u32)
 }
 
 /// Pays as wallets do, without their proofs.
-struct Customers<'a> {
+pub struct Customers<'a> {
     network: &'a Network,
     traffic: Arc<Traffic>,
     hosts: MailboxClient,
 }
 
 impl<'a> Customers<'a> {
-    async fn create(network: &'a Network) -> Self {
+    pub async fn create(network: &'a Network) -> Self {
         let discovery = Discovery::from_network(&network.devnet.network).unwrap().unwrap();
         let hosts = MailboxClient::new(ObliviousClient::new(discovery, RelayOptions::new(None).unwrap()));
         Self { network, traffic: Arc::new(network.create_traffic().await), hosts }
@@ -92,7 +92,7 @@ impl<'a> Customers<'a> {
     }
 
     /// Commits `rate` payments a second between other accounts, without end.
-    async fn run_other_payments(&self, rate: u32) {
+    pub async fn run_other_payments(&self, rate: u32) {
         let run_batch = async |_| {
             let operations = self.simulate_operations(vec![None; OTHER_BATCH_SIZE as usize]).await;
             join_all(operations.iter().map(|operation| self.submit_operation(operation))).await;

@@ -1,7 +1,7 @@
 //! `septet wallet serve`.
 
 mod backup;
-mod load;
+pub mod load;
 mod model;
 mod old_copies;
 mod tokens;
@@ -11,7 +11,7 @@ use crate::gateway::{Behavior, Exchange};
 use crate::network::Network;
 use crate::sessions::is_window;
 use crate::traffic::{create_note_output, set_output};
-use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
+use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text, wrap_command};
 use futures::{StreamExt as _, stream::FuturesUnordered};
 use reqwest::{Client, Method, RequestBuilder};
 use septet_api::ErrorCode;
@@ -47,12 +47,7 @@ impl Shop {
 
     /// Starts the server as the last arguments of the command `wrapper`, which must replace itself with it.
     async fn start_wrapped(user: &User, wrapper: &[&str]) -> Self {
-        let direct_command = Self::create_command(user, "DE02120300000000202051").into_std();
-        let mut command = Command::new(wrapper[0]);
-        command.args(&wrapper[1..]).arg(direct_command.get_program()).args(direct_command.get_args());
-        command.current_dir(user.get_path("")).env_remove("SEPTET_WALLET").kill_on_drop(true);
-        command.envs(direct_command.get_envs().filter_map(|(name, value)| Some((name, value?))));
-        Self::start_command(command).await
+        Self::start_command(wrap_command(wrapper, Self::create_command(user, "DE02120300000000202051"))).await
     }
 
     async fn start_command(mut command: Command) -> Self {
