@@ -66,7 +66,7 @@ struct Options {
     #[arg(long, default_value_t = 3_000)]
     payment_rate: u32,
     /// Duration of the payments, which must cover all orders
-    #[arg(long, default_value_t = 240)]
+    #[arg(long, default_value_t = 300)]
     duration_s: u32,
     /// Passed by `cargo bench`
     #[arg(long, hide = true)]
@@ -253,7 +253,7 @@ async fn measure_steps(run: &Run, options: &Options, secret_key: &ResultSecretKe
 
     let rows = String::from_iter((0..hold_count).map(|index| format!("C-{index};{};500.00\n", get_account(index))));
     let batch = sign_batch(HoldTerms::Hold { is_urgent: false }, format!("case;account;amount\n{rows}"));
-    let order_id = measure_batch(&run, batch, hold_count, Amount(50_000)).await?;
+    let order_id = measure_batch(run, batch, hold_count, Amount(50_000)).await?;
     tokio::time::sleep(SETTLING_TIME).await;
     finish_step("batch of holds");
     tokio::time::sleep(URGENT_ORDER_INTERVAL).await;
@@ -270,7 +270,7 @@ async fn measure_steps(run: &Run, options: &Options, secret_key: &ResultSecretKe
         |row_index| format!("C-{row_index};{};{};all\n", get_account(row_index), HoldId { order_id, row_index });
     let list = format!("case;account;hold;amount\n{}", String::from_iter((0..seizure_count).map(format_row)));
     let batch = sign_batch(HoldTerms::Seize { court_account: get_account(hold_count) }, list);
-    measure_batch(&run, batch, seizure_count, BALANCE).await?;
+    measure_batch(run, batch, seizure_count, BALANCE).await?;
     finish_step("batch of seizures");
     Ok(steps)
 }
@@ -279,7 +279,8 @@ async fn measure_steps(run: &Run, options: &Options, secret_key: &ResultSecretKe
 fn print_latencies(report: &Report, steps: &[(&str, u64)], opening_count: u32) -> Result<()> {
     let mut seconds = report.timeline.iter().zip(0..).peekable();
     for (name, end_s) in steps {
-        let step_seconds = std::iter::from_fn(|| seconds.next_if(|(_, second)| second < end_s));
+        let step_seconds = std::iter::from_fn(|| seconds.next_if(|(_, second)| second < end_s))
+            .filter(|(second, _)| second.scheduled_count > 0);
         let mut p99s_ms =
             Vec::from_iter(step_seconds.map(|(second, _)| second.latency_p99_ms.unwrap_or(f64::INFINITY)));
         p99s_ms.sort_by(f64::total_cmp);
@@ -295,7 +296,7 @@ fn print_latencies(report: &Report, steps: &[(&str, u64)], opening_count: u32) -
     }));
     ensure!(violations.is_empty(), "{violations:?}");
     let end_s = steps.last().map_or(0, |(_, end_s)| *end_s);
-    ensure!(end_s <= report.timeline.len() as u64, "the orders took {end_s} s, which exceeds --duration-s");
+    ensure!(end_s <= report.workload.get_duration().as_secs(), "the orders took {end_s} s, which exceeds --duration-s");
     Ok(())
 }
 
