@@ -96,7 +96,11 @@ impl RealWallets {
         };
         let pay = async || match payer.wallet.pay(instruction.clone()).await {
             Err(WalletError::Frozen | WalletError::FrozenWhilePending) => Ok(None),
-            result => Ok(Some(result?.payment.reference.sequence)),
+            result => {
+                let reference = result?.payment.reference;
+                recorder.record_reference(payer.account, reference);
+                Ok(Some(reference.sequence))
+            }
         };
         let result = loop {
             match retry_until(end + COMPLETION_TIMEOUT, pay).await {

@@ -9,7 +9,7 @@ use anyhow::Result;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use septet_crypto::{AccountId, Amount, BankId, Digest, EscrowPlaintext, Nullifier};
-use septet_ledger::{CommitCertificate, ProvenOperation};
+use septet_ledger::{CommitCertificate, PaymentReference, ProvenOperation};
 use septet_proof::AccountAction;
 use septet_wallet::{ConnectionSettings, ProofTask, SharedNetwork};
 use septet_wallet_network::NetworkError;
@@ -150,6 +150,25 @@ impl WalletRecorder {
             }
             Err(_) => Response::Abandoned,
         };
+        self.record_response(attempt, response, received_us);
+    }
+
+    /// Records that `pay` has returned `reference`. After the refusal `repeated_id`, a wallet looks up the certificate of
+    /// its earlier attempt, which no submission returns. The checker compares the sequence number with the ledger.
+    pub(super) fn record_reference(&self, sender: AccountId, reference: PaymentReference) {
+        let find_attempt = |(key, record): (&OperationKey, &PaymentRecord)| {
+            let mut body_hashes = record.submissions.iter().map(|submission| submission.body_hash);
+            let body_hash = body_hashes.find(|hash| PaymentReference::new(reference.sequence, hash) == reference)?;
+            Some(Attempt { key: *key, body_hash, purpose: None })
+        };
+        let attempt =
+            self.unsettled.lock().iter().filter(|(_, record)| record.plaintext.sender == sender).find_map(find_attempt);
+        if let Some(attempt) = attempt {
+            self.record_response(attempt, Response::Certified(reference.sequence), self.read_time_us());
+        }
+    }
+
+    fn record_response(&self, attempt: Attempt, response: Response, received_us: u64) {
         let (is_certified, mut unsettled) = (matches!(response, Response::Certified(_)), self.unsettled.lock());
         let mut submissions = unsettled.get_mut(&attempt.key).into_iter().flat_map(|record| &mut record.submissions);
         if let Some(submission) = submissions.find(|submission| submission.body_hash == attempt.body_hash) {
