@@ -173,6 +173,18 @@ impl ObliviousClient {
         self.state.lock().health.record_failure(gateway, get_time_ms());
     }
 
+    /// Returns whether `gateway` has had a recent [`Self::record_outage`], and has not answered any request since.
+    ///
+    /// One late response makes a gateway suspected, which suffices only where another gateway has the same data.
+    pub fn is_down(&self, gateway: &GatewayId) -> bool {
+        self.state.lock().health.is_down(gateway, get_time_ms())
+    }
+
+    /// Like [`Self::record_failure`], for a gateway that has exceeded a timeout of many hedge delays.
+    pub fn record_outage(&self, gateway: GatewayId) {
+        self.state.lock().health.record_outage(gateway, get_time_ms());
+    }
+
     pub(crate) fn get_latency(&self) -> Duration {
         self.state.lock().health.get_latency().unwrap_or(self.options.initial_latency)
     }

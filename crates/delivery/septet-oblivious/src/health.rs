@@ -22,6 +22,8 @@ pub struct Health {
     pub(crate) relays: Vec<String>,
     /// The Unix time of each suspected gateway's last failure.
     failure_times_ms: BTreeMap<GatewayId, u64>,
+    /// The Unix time at which each gateway that counts as down has exceeded a caller's whole timeout.
+    outage_times_ms: BTreeMap<GatewayId, u64>,
     /// The smoothed time of one request on an open connection.
     latency_ms: Option<u32>,
 }
@@ -34,6 +36,7 @@ impl Health {
             |health: &Self| Vec::from_iter(health.failure_times_ms.values().map(|time_ms| time_ms / 60_000));
         self.relays != saved.relays
             || self.failure_times_ms.keys().ne(saved.failure_times_ms.keys())
+            || self.outage_times_ms != saved.outage_times_ms
             || get_minutes(self) != get_minutes(saved)
             || latency_ms.abs_diff(saved_ms) > saved_ms / 4 + 5
     }
@@ -59,7 +62,19 @@ impl Health {
         self.failure_times_ms.insert(gateway, time_ms);
     }
 
+    pub(crate) fn is_down(&self, gateway: &GatewayId, time_ms: u64) -> bool {
+        self.outage_times_ms.get(gateway).is_some_and(|outage_ms| outage_ms.abs_diff(time_ms) < SUSPICION_MS)
+    }
+
+    /// A current outage keeps its time, so that the gateway gets a whole timeout again after [`SUSPICION_MS`].
+    pub(crate) fn record_outage(&mut self, gateway: GatewayId, time_ms: u64) {
+        self.outage_times_ms.retain(|_, outage_ms| outage_ms.abs_diff(time_ms) < SUSPICION_MS);
+        self.outage_times_ms.entry(gateway.clone()).or_insert(time_ms);
+        self.record_failure(gateway, time_ms);
+    }
+
     pub(crate) fn record_success(&mut self, gateway: &GatewayId) {
+        self.outage_times_ms.remove(gateway);
         self.failure_times_ms.remove(gateway);
     }
 }
@@ -109,6 +124,22 @@ mod tests {
         assert!(!budget.acquire_hedge());
         tokio::time::advance(HEDGE_INTERVAL).await;
         assert!(budget.acquire_hedge());
+    }
+
+    #[test]
+    fn ends_an_outage_at_a_response_or_a_fixed_time_after_its_start() {
+        let (mut health, gateway) = (Health::default(), GatewayId::Host("host-1".into()));
+        health.record_failure(gateway.clone(), 0);
+        assert!(!health.is_down(&gateway, 0));
+        for time_ms in [0, SUSPICION_MS - 1] {
+            health.record_outage(gateway.clone(), time_ms);
+            assert!(health.is_down(&gateway, time_ms));
+        }
+        assert!(!health.is_down(&gateway, SUSPICION_MS));
+        health.record_outage(gateway.clone(), SUSPICION_MS);
+        assert!(health.is_down(&gateway, SUSPICION_MS));
+        health.record_success(&gateway);
+        assert!(!health.is_down(&gateway, SUSPICION_MS));
     }
 
     #[test]

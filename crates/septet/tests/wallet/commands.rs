@@ -1,6 +1,6 @@
 //! Everyday use, and recovery from the seed.
 
-use crate::common::TIMEOUT;
+use crate::common::{TIMEOUT, wait_until};
 use crate::gateway::{Exchange, HostBehavior};
 use crate::network::{HOME_BANK, Network};
 use crate::traffic::create_output;
@@ -341,6 +341,14 @@ async fn pays_while_a_relay_and_a_host_are_down() {
     });
     payer.run_command(&["pay", &payee.create_request("4", "").await]).await;
     assert_eq!(payee.sync_balance().await, "4.00");
+
+    // On a slow machine, a sync can search at the banks before the second host answers, and then lacks nothing.
+    let has_warning = async || payee.run_command(&["sync"]).await["balance"]["has_unread_mailbox"] == true;
+    wait_until("the wallet warns", has_warning).await;
+    let output = payee.create_command(&["balance"]).output().await.unwrap();
+    assert!(String::from_utf8_lossy(&output.stdout).contains("could not read one of its mailboxes"), "{output:?}");
+    payee.gateways.set_host_policy(|_| HostBehavior::Forward);
+    wait_until("the warning ends", async || !has_warning().await).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -186,6 +186,8 @@ pub struct Status {
     pub is_restoring: bool,
     /// The number of received payments that the restore has found and has yet to read.
     pub restore_remaining_output_count: Option<u64>,
+    /// Whether the last attempt to read one of the mailboxes has failed, so that payments that only it has are missing.
+    pub has_unread_mailbox: bool,
     /// The time up to which payments have been looked for.
     pub synced_time_ms: Option<u64>,
     /// The failure of the wallet's last attempt to sync, pay or absorb notes. It tries again.

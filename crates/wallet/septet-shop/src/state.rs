@@ -108,6 +108,7 @@ impl Shop {
             is_frozen: status.is_frozen,
             is_restoring,
             restore_remaining_output_count: is_restoring.then_some(backlog.unread_output_count as u64),
+            has_unread_mailbox: status.has_unread_mailbox,
             synced_time_ms: self.synced_time.lock().map(|(time_ms, _)| time_ms),
             error: error.as_ref().map(Into::into),
             ..Status::default()

@@ -57,6 +57,8 @@ pub struct Balance {
     pub is_current: bool,
     /// Whether a mailbox has lost messages, whose payments only a sync with `scans_outputs` finds.
     pub needs_scan: bool,
+    /// Whether the last sync could not read one of the mailboxes. A later sync finds any payment that only it has.
+    pub has_unread_mailbox: bool,
 }
 
 impl From<driver::Status> for Balance {
@@ -72,6 +74,7 @@ impl From<driver::Status> for Balance {
             is_restoring: status.is_restoring,
             is_current: status.is_current(),
             needs_scan: status.unscanned_count > 0,
+            has_unread_mailbox: status.has_unread_mailbox,
         }
     }
 }

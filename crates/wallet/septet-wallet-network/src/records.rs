@@ -49,6 +49,8 @@ pub(crate) enum Key {
     StateHorizon,
     /// The host whose mailbox decides whether a gap at the other host has lost messages.
     AwaitedHost,
+    /// The names of the hosts whose mailboxes the last attempt has not read to their end.
+    UnreadHosts,
 }
 
 impl Key {

@@ -48,6 +48,8 @@ pub(crate) struct DriverState {
     /// The number of the ledger's outputs at that time.
     pub synced_note_count: u64,
     pub is_frozen: bool,
+    /// See [`Status::has_unread_mailbox`].
+    pub has_unread_mailbox: bool,
     /// Whether the wallet has accepted messages or made operations since it last stored a snapshot.
     pub is_snapshot_outdated: bool,
     pub ledger_activity: LedgerActivity,
@@ -100,6 +102,8 @@ pub struct Status {
     pub is_restoring: bool,
     /// The number of outputs among which only a scan may find a payment. It is 0 unless a mailbox has lost messages.
     pub unscanned_count: u64,
+    /// Whether the last attempt to read one of the mailboxes has failed, so that payments that only it has are missing.
+    pub has_unread_mailbox: bool,
     /// The ledger's time at the last sync, in Unix milliseconds.
     pub synced_time_ms: Option<u64>,
 }
@@ -114,6 +118,7 @@ impl Status {
         let status = Self {
             is_frozen: state.is_frozen,
             is_restoring: !state.is_complete,
+            has_unread_mailbox: state.has_unread_mailbox,
             synced_time_ms: state.synced_time_ms,
             ..Self::default()
         };

@@ -6,8 +6,8 @@ use parking_lot::Mutex;
 use septet_account::{Input, Keys, Notice, Request};
 use septet_crypto::{Amount, BankId, Note, Nullifier, encode};
 use septet_mailbox::{
-    Cursor, HostRequest as _, Message, OwnerCommand, OwnerKey, OwnerRequest, OwnerResponse, Page, Refusal, RefusalCode,
-    WriteMessage,
+    Cursor, GetContext, HostRequest as _, Message, OwnerCommand, OwnerKey, OwnerRequest, OwnerResponse, Page, Refusal,
+    RefusalCode, WriteMessage,
 };
 use septet_wallet_network::{ConnectionSettings, Mail, Network as WalletNetwork, SharedNetwork};
 use tokio::runtime::Handle;
@@ -160,7 +160,12 @@ async fn create_payee_with_unread_notice(network: &Network) -> WalletNetwork {
     let shared = SharedNetwork::new(network.file.clone().into(), settings).unwrap();
     let payee = WalletNetwork::new(shared, create_keys(2), Records::new());
     payee.store_snapshot(vec![7], false).await.unwrap();
-    // A payer's wallet would not wait for the second host.
+    store_notice_at_both_hosts(network).await;
+    payee
+}
+
+/// Stores a notice of the amount 1. A payer's wallet would not wait for the second host.
+async fn store_notice_at_both_hosts(network: &Network) {
     let (note, nullifier, memo) = (create_note(1), Nullifier(1.into()), String::new());
     let notice =
         Message::Notice(septet_mailbox::Notice { note, nullifier, anchor_time_ms: 4, request_tag: None, memo });
@@ -168,7 +173,6 @@ async fn create_payee_with_unread_notice(network: &Network) -> WalletNetwork {
     let mut delivery = network.client.prepare_delivery(&key, &notice, &mut rand::rng()).unwrap();
     network.client.deliver_message(&mut delivery, TIMEOUT).await.unwrap();
     assert!(delivery.is_complete());
-    payee
 }
 
 fn list_gap_inputs(inputs: &[Input]) -> Vec<String> {
@@ -184,6 +188,62 @@ async fn waits_for_a_slow_host_if_the_other_has_a_gap() {
     let inputs = read_all_mail(&payee).await;
     assert_eq!(list_amounts(&inputs), [1].into());
     assert_eq!(list_gap_inputs(&inputs), ["ClearProvisionalGap"]);
+}
+
+/// The first host answers as if it had been down during the delivery. The second one's late context makes it suspected.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_a_suspected_host_that_alone_has_a_message() {
+    let (network, set_forgeries) = start_network_with_forgeries().await;
+    store_notice_at_both_hosts(&network).await;
+    let delay_response: Forgery = Arc::new(|path, _| {
+        if [GetContext::PATH, OwnerRequest::PATH].contains(&path) {
+            tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(700)));
+        }
+    });
+    set_forgeries([forge_pages(|page| page.messages.clear()), Some(delay_response)]);
+    // A saturated machine can exceed any timeout, which the wallet must then report.
+    wait_until(async || {
+        let payee = open_wallet(&network, 2, &Records::new());
+        payee.prefetch_witness().await.unwrap();
+        let has_notice = list_amounts(&read_all_mail(&payee).await).contains(&1);
+        assert!(has_notice || payee.has_unread_mailbox(), "the read omits the notice without a warning");
+        has_notice
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_an_unread_mailbox_until_its_host_answers() {
+    let ((network, set_forgeries), mut records) = (start_network_with_forgeries().await, Records::new());
+    let payee = create_payee_with_unread_notice(&network).await;
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    let receiver = Mutex::new(receiver);
+    let withhold_response = forge_pages(move |_| _ = tokio::task::block_in_place(|| receiver.lock().recv()));
+    for forgery in [forge_invalid_responses(), withhold_response] {
+        set_forgeries([forge_pages(|page| page.messages.clear()), forgery]);
+        assert!(list_amounts(&read_all_mail(&payee).await).is_empty() && payee.has_unread_mailbox());
+    }
+    drop(sender);
+    save_changes(&payee, &mut records);
+    let payee = open_wallet(&network, 2, &records);
+    assert!(payee.has_unread_mailbox());
+    wait_until(async || list_amounts(&read_all_mail(&payee).await).contains(&1)).await;
+    assert!(!payee.has_unread_mailbox());
+
+    // A listener sets the report, and ends it.
+    let payer = open_wallet(&network, 1, &Records::new());
+    set_forgeries([None, forge_invalid_responses()]);
+    let mut listener = payee.listen_for_mail(true);
+    for (amount, expected) in [(2, true), (3, false)] {
+        store_notice(&payer, amount).await;
+        let accept_mail = async {
+            while payee.has_unread_mailbox() != expected {
+                payee.accept_mail(listener.wait_for_mail().await.progress);
+            }
+        };
+        tokio::time::timeout(TIMEOUT, accept_mail).await.unwrap();
+        set_forgeries([None, None]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -34,6 +34,8 @@ pub(super) struct BalanceReport {
     is_restoring: bool,
     /// The number of outputs among which a payment that no mailbox has delivered would be missing.
     unscanned_count: u64,
+    /// Whether the last sync could not read one of the mailboxes.
+    has_unread_mailbox: bool,
 }
 
 impl BalanceReport {
@@ -54,6 +56,7 @@ impl BalanceReport {
             is_restore_complete: !status.is_restoring && status.unscanned_count == 0,
             is_restoring: status.is_restoring,
             unscanned_count: status.unscanned_count,
+            has_unread_mailbox: status.has_unread_mailbox,
         }
     }
 }
@@ -99,6 +102,13 @@ impl fmt::Display for BalanceReport {
                 "This balance may be incomplete: a mailbox has lost messages. `septet wallet sync --scan` looks for \
                  their payments among {} outputs, and `septet wallet receive` imports one from its receipt.",
                 self.unscanned_count
+            )?;
+        }
+        if self.has_unread_mailbox {
+            writeln!(
+                formatter,
+                "This balance may be incomplete: the wallet could not read one of its mailboxes, and lacks any payment \
+                 that only that host has. Run `septet wallet sync` again later."
             )?;
         }
         if !self.is_registered {

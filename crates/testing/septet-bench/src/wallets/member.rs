@@ -13,6 +13,8 @@ use tokio::{
 
 /// How long a wallet retries a step of its set-up, or of the time after the load.
 pub(super) const COMPLETION_TIMEOUT: Duration = Duration::from_secs(120);
+/// A wallet repeats its last sync if it reports an unread mailbox. The checker then judges its state, with or without that report.
+const MAX_FINAL_SYNC_COUNT: usize = 3;
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -79,7 +81,12 @@ impl Member {
 
     /// Reads the mailboxes a last time, and records the payments and the funds, including those of an uncommitted payment.
     pub async fn record_final_state(&self, recorder: &WalletRecorder, preloaded: Amount) -> Result<()> {
-        retry_step(|| self.wallet.update_balance(SyncOptions::default())).await?;
+        for _ in 0..MAX_FINAL_SYNC_COUNT {
+            retry_step(|| self.wallet.update_balance(SyncOptions::default())).await?;
+            if !self.wallet.get_status().has_unread_mailbox {
+                break;
+            }
+        }
         self.record_receptions(recorder, false).await?;
         let status = self.wallet.get_status();
         let shown = Amount((status.available + status.pending).try_into()?);

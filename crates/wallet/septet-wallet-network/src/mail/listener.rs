@@ -8,7 +8,7 @@ use futures::stream::{self, BoxStream, SelectAll, StreamExt as _};
 use septet_ledger::execution::MIN_ANCHOR_INTERVAL_MS;
 use septet_mailbox::MAX_WAIT_MS;
 use septet_mailbox_client::OwnerSession;
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 /// The interval at which the listener looks for a new directory, which can move a mailbox.
@@ -31,6 +31,8 @@ pub struct MailListener {
     polls: SelectAll<BoxStream<'static, Poll>>,
     /// The names of the account's two current hosts, if `polls` is not empty.
     hosts: [String; 2],
+    /// The name of the host of each poll.
+    polled_hosts: Vec<String>,
     /// Whether the latest poll of each host has failed.
     failures: Vec<bool>,
     refresh_time: Instant,
@@ -47,6 +49,7 @@ impl Network {
             is_direct,
             polls,
             hosts,
+            polled_hosts: Vec::new(),
             failures,
             refresh_time: now,
             fallback_time: now,
@@ -112,12 +115,32 @@ impl MailListener {
         };
         let sessions = network.open_sessions().unwrap_or_default();
         self.hosts = [0, 1].map(|index| sessions.get(index).map_or("", OwnerSession::get_host_name).to_owned());
-        let sessions = sessions.into_iter().filter_map(connect).enumerate();
+        let sessions = Vec::from_iter(sessions.into_iter().filter_map(connect));
+        self.polled_hosts = sessions.iter().map(|session| session.get_host_name().to_owned()).collect();
         self.polls = sessions
+            .into_iter()
+            .enumerate()
             .map(|(index, session)| network.poll_host(session, *is_direct).map(move |page| (index, page)).boxed())
             .collect();
         self.failures = vec![false; self.polls.len()];
         self.refresh_time = Instant::now() + DIRECTORY_INTERVAL;
+    }
+
+    /// Returns the hosts with an unread mailbox after `page` of the poll at `index`, if they differ from the saved ones.
+    fn compute_unread_hosts(&self, index: usize, page: Option<&Page>) -> Option<BTreeSet<String>> {
+        // In an outage of all hosts, the search at the banks decides.
+        if self.failures.iter().all(|has_failed| *has_failed) {
+            return None;
+        }
+        let saved_hosts = self.network.list_unread_hosts();
+        let is_unread = |(other_index, host): &(usize, &String)| match page {
+            Some(page) if *other_index == index => {
+                page.is_truncated || page.mail.has_more && saved_hosts.contains(*host)
+            }
+            _ => self.failures[*other_index] || saved_hosts.contains(*host),
+        };
+        let hosts = self.polled_hosts.iter().enumerate().filter(is_unread).map(|(_, host)| host.clone()).collect();
+        (hosts != saved_hosts).then_some(hosts)
     }
 
     /// Returns the next mail. Every result must go to the core, in order. It is safe to cancel.
@@ -147,8 +170,10 @@ impl MailListener {
                     self.failures[index] = page.is_none();
                     // The caller has saved all earlier mail, so the awaited host reflects the other host's pages.
                     let hosts = self.hosts.each_ref().map(String::as_str);
-                    let mail = self.network.combine_pages(Vec::from_iter(page), hosts, 0);
-                    if !mail.inputs.is_empty() {
+                    let unread_hosts = self.compute_unread_hosts(index, page.as_ref());
+                    let mut mail = self.network.combine_pages(Vec::from_iter(page), hosts, 0);
+                    mail.progress.unread_hosts = unread_hosts;
+                    if !mail.inputs.is_empty() || mail.progress.unread_hosts.is_some() {
                         return mail;
                     }
                 }

@@ -24,10 +24,11 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 /// Payers can use an outdated directory for two days, so a host is read for this long after it has lost the mailbox.
 const FORMER_HOST_TIME_MS: u64 = 3 * 86_400_000;
-/// After the first host's answer, the others get this many hedge delays. The first may have lied.
+/// After the first host's answer, the others get this many hedge delays. The first may have lied, or missed a
+/// delivery.
 const STRAGGLER_DELAY_FACTOR: u32 = 12;
-/// The same, if the others have failed recently.
-const SUSPECTED_STRAGGLER_DELAY_FACTOR: u32 = 1;
+/// The same, if the others have recently exceeded that timeout, and have not answered any request since.
+const OUTAGE_STRAGGLER_DELAY_FACTOR: u32 = 1;
 /// The time that hosts get for a large page before the banks are asked too.
 const PAGE_ALLOWANCE: Duration = Duration::from_secs(2);
 /// A wallet without a working host decrypts the outputs that it has not seen, if there are at most this many.
@@ -66,6 +67,8 @@ pub struct MailProgress {
     mailboxes: Vec<(String, MailboxPosition)>,
     /// The new value of [`Key::AwaitedHost`], if it changes.
     awaited_host: Option<Option<AwaitedHost>>,
+    /// The new value of [`Key::UnreadHosts`], if the read shows it.
+    unread_hosts: Option<BTreeSet<String>>,
     /// The newest restart that the following positions reflect.
     restart_time_ms: u64,
     pub(crate) public_notes_end: Option<u64>,
@@ -101,6 +104,15 @@ impl Mail {
 impl Network {
     fn get_mailbox_record(&self, host: &str) -> MailboxRecord {
         self.lock_records().get_value(&Key::Mailbox(host.to_owned())).unwrap_or_default()
+    }
+
+    fn list_unread_hosts(&self) -> BTreeSet<String> {
+        self.lock_records().get_value(&Key::UnreadHosts).unwrap_or_default()
+    }
+
+    /// Returns whether the accepted mail lacks the end of a mailbox, which may have payments that no other host has.
+    pub fn has_unread_mailbox(&self) -> bool {
+        !self.list_unread_hosts().is_empty()
     }
 
     fn update_mailbox_record(&self, host: &str, update: impl FnOnce(&mut MailboxRecord)) {
@@ -170,7 +182,9 @@ impl Network {
         let start = start.or_else(|| Some(self.get_registration()?.position)).unwrap_or(0);
         let (deliveries, end, note_count) = self.scan_window(start, MAX_FALLBACK_SCAN_COUNT).await?;
         let inputs = deliveries.into_iter().map(|delivery| Input::Receive(delivery.into())).collect();
-        let progress = MailProgress { scan_end: Some(end), ..MailProgress::default() };
+        // The ledger's outputs include every payment that a mailbox can have.
+        let unread_hosts = (end >= note_count).then(BTreeSet::new);
+        let progress = MailProgress { scan_end: Some(end), unread_hosts, ..MailProgress::default() };
         Ok(Mail { inputs, has_more: end < note_count, progress, ..Mail::default() })
     }
 
@@ -188,6 +202,7 @@ impl Network {
         let hosts = [0, 1].map(|index| sessions[index].get_host_name());
         let min_snapshot_version = u64::from(expects_snapshot);
         let mut error = NetworkError::from_unavailable("no host of the account has answered in time");
+        let mut is_short_timeout = false;
         while let Ok(Some((host, result))) = timeout_at(deadline, reads.next()).await {
             silent_hosts.retain(|other| *other != host);
             match result {
@@ -195,9 +210,9 @@ impl Network {
                 Err(cause) => error = cause,
             }
             if !pages.is_empty() {
-                let is_suspected =
-                    silent_hosts.iter().all(|host| relays.is_suspected(host) && awaited_host.as_ref() != Some(host));
-                let factor = if is_suspected { SUSPECTED_STRAGGLER_DELAY_FACTOR } else { STRAGGLER_DELAY_FACTOR };
+                is_short_timeout =
+                    silent_hosts.iter().all(|host| relays.is_down(host) && awaited_host.as_ref() != Some(host));
+                let factor = if is_short_timeout { OUTAGE_STRAGGLER_DELAY_FACTOR } else { STRAGGLER_DELAY_FACTOR };
                 deadline = Instant::now() + relays.get_hedge_delay() * factor;
                 if pages.iter().all(|page| page.is_incomplete(min_snapshot_version) || page.awaited_host.is_some()) {
                     // Only a silent host can have the missing messages. The caller's timeout must not precede this one.
@@ -205,11 +220,17 @@ impl Network {
                 }
             }
         }
-        silent_hosts.into_iter().for_each(|host| relays.record_failure(host));
+        for host in silent_hosts {
+            if is_short_timeout { relays.record_failure(host) } else { relays.record_outage(host) }
+        }
         if pages.is_empty() {
             return Err(error);
         }
-        Ok(self.combine_pages(pages, hosts, min_snapshot_version))
+        let is_unread = |host: &&str| pages.iter().all(|page| page.host != *host || page.is_truncated);
+        let unread_hosts = sessions.iter().map(OwnerSession::get_host_name).filter(is_unread).map(Into::into).collect();
+        let mut mail = self.combine_pages(pages, hosts, min_snapshot_version);
+        mail.progress.unread_hosts = Some(unread_hosts);
+        Ok(mail)
     }
 
     /// Records that the core has the inputs of a [`Mail`]. The resulting changes must be saved with that step.
@@ -224,6 +245,11 @@ impl Network {
         match progress.awaited_host {
             Some(Some(host)) => self.lock_records().set_value(Key::AwaitedHost, &host),
             Some(None) => self.lock_records().delete_value(&Key::AwaitedHost),
+            None => {}
+        }
+        match progress.unread_hosts {
+            Some(hosts) if hosts.is_empty() => self.lock_records().delete_value(&Key::UnreadHosts),
+            Some(hosts) => self.lock_records().set_value(Key::UnreadHosts, &hosts),
             None => {}
         }
         if progress.restart_time_ms == self.get_restart_time_ms() {
@@ -264,11 +290,7 @@ impl Network {
                 let (host, relays) = (session.get_host_name(), relays.as_ref().expect("hosts need relays"));
                 let snapshot = Snapshot { version: position.snapshot_version + 1, ..content.clone() };
                 let is_suspected = relays.is_suspected(&GatewayId::Host(host.to_owned()));
-                let time_limit = if is_suspected {
-                    relays.get_hedge_delay() * SUSPECTED_STRAGGLER_DELAY_FACTOR
-                } else {
-                    network.shared.get_timeout()
-                };
+                let time_limit = if is_suspected { relays.get_hedge_delay() } else { network.shared.get_timeout() };
                 let result = timeout(time_limit, session.store_snapshot(&snapshot, Some(position.cursor))).await;
                 result.map_err(|_| {
                     NetworkError::Unavailable(format!("host {host} has not stored the snapshot in time"))

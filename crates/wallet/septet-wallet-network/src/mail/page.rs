@@ -21,6 +21,8 @@ pub(super) struct Page {
     pub position: MailboxPosition,
     /// Whether the host lacks messages that neither this copy nor a snapshot has.
     pub has_gap: bool,
+    /// Whether the host has more messages, which this sync will not read.
+    pub is_truncated: bool,
     /// The host that another copy was awaiting when it stored the snapshot that `mail` has.
     pub awaited_host: Option<AwaitedHost>,
 }
@@ -88,7 +90,8 @@ impl Network {
         mail.has_more = self.state.page_runs.lock().continue_run(host, &mail, inbox.has_more);
         let position = MailboxPosition { cursor: inbox.cursor, snapshot_version };
         mail.progress.mailboxes.push((host.to_owned(), position));
-        Ok(Page { host: host.to_owned(), mail, position, has_gap, awaited_host })
+        let is_truncated = inbox.has_more && !mail.has_more;
+        Ok(Page { host: host.to_owned(), mail, position, has_gap, is_truncated, awaited_host })
     }
 
     fn convert_notice(&self, notice: Notice) -> Option<Input> {

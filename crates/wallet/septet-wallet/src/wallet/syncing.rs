@@ -57,6 +57,7 @@ impl Draft<'_> {
         self.inputs.extend(mail.inputs);
         self.inputs.push(Input::RecordAccess);
         self.engine.network.accept_mail(mail.progress);
+        self.store.state.has_unread_mailbox = self.engine.network.has_unread_mailbox();
         mail.has_more
     }
 }
