@@ -78,7 +78,8 @@ pub enum CaughtAmount {
     },
     /// This bank is decrypting the balance, which needs five banks' shares.
     Pending,
-    /// A lift, an expiry or a seizure has followed the last disclosure of the balance. A balance order discloses it again.
+    /// A lift, an expiry, a seizure or a change of this bank's operator has followed the last disclosure of the balance. A
+    /// balance order discloses it again.
     Outdated,
 }
 

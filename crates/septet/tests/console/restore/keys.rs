@@ -3,6 +3,7 @@
 use septet_bench::simulator::TEST_PARAMETERS;
 use septet_config::{BankDirectory, files};
 use septet_console::{ConsoleClient, open_records};
+use septet_ledger::{HoldId, OrderKind};
 
 use super::*;
 use crate::{
@@ -186,6 +187,40 @@ async fn takes_over_deposits_and_payouts_of_former_operator() {
     }
     let [request] = checker.list_transfer_requests(&PageQuery::default()).await.unwrap().items.try_into().unwrap();
     checker.approve_transfer(request.request_number).await.unwrap();
+}
+
+/// Custodians give a successor no shares for a balance that an order has disclosed to its predecessor.
+#[tokio::test(flavor = "multi_thread")]
+async fn asks_a_successor_for_a_new_balance_order_before_a_seizure() {
+    const APPROVERS: [u8; 5] = [2, 3, 4, 5, 6];
+    let mut consoles = Consoles::start_with_options(|options| options.parameters = Some(&TEST_PARAMETERS)).await;
+    let (account, court_account) = (consoles.register_customer(1).await, consoles.register_customer(2).await);
+    let request = OrderRequest::new_sample(OrderKind::Hold, "H-1", ["account;amount".into(), format!("{account};5")]);
+    let hold_id = HoldId { order_id: consoles.propose_order(&request, &APPROVERS).await, row_index: 0 };
+    consoles.wait_for_status(2, hold_id.order_id, OrderStatus::Committed).await;
+    replace_operator(&mut consoles).await;
+    let maker = ConsoleClient::for_test_officer(&consoles.devnet.banks[0].path, OfficerRole::Maker).unwrap();
+    let find_caught_amount = async |client: &ConsoleClient| {
+        let filter = HoldFilter { account: Some(account), order_id: None };
+        client.list_holds(filter, &PageQuery::default()).await.ok()?.items.first()?.caught
+    };
+    let is_known = async |client| matches!(find_caught_amount(client).await, Some(CaughtAmount::Known { .. }));
+
+    // The account is empty, so bank 2 needs a false balance to enter a seizure.
+    wait_until("bank 2 has the balance", async || is_known(consoles.get_maker(2)).await).await;
+    let records = open_records(&consoles.devnet.banks[1]).unwrap();
+    records.execute("UPDATE balance_inquiries SET balance = '100000'", ()).unwrap();
+    let rows = ["account;hold;amount".into(), format!("{account};{hold_id};1")];
+    let request = OrderRequest::new_sample(OrderKind::Seize, "S-1", rows);
+    let order_id = consoles.propose_order(&OrderRequest { court_account: Some(court_account), ..request }, &[2]).await;
+    maker.wait_for_order(order_id, TIMEOUT, |_| true).await.unwrap();
+    maker.wait_for_order(hold_id.order_id, TIMEOUT, |detail| detail.order.committed_ms.is_some()).await.unwrap();
+    assert_eq!(find_caught_amount(&maker).await, Some(CaughtAmount::Outdated));
+    let error = maker.approve_order(order_id).await.unwrap_err();
+    assert!(error.code == ErrorCode::InvalidTargets && error.message.contains("enter a balance order"), "{error}");
+
+    consoles.propose_order(&OrderRequest::new_sample(OrderKind::Balances, "Q-1", [account]), &APPROVERS).await;
+    wait_until("the successor has the new balance", async || is_known(&maker).await).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -11,8 +11,9 @@ use std::{
 
 use commonware_runtime::Supervisor as _;
 use rusqlite::{Connection, OptionalExtension as _};
+use septet_config::BankDirectory;
 use septet_crypto::{AccountId, Amount, OrderId, encode};
-use septet_evidence::{Collector, Recipient};
+use septet_evidence::{Collector, Recipient, has_successor_since};
 use septet_ledger::{
     BankAction, HoldId, InquiryId, LedgerEntry, Order, OrderKind, Sequence,
     view::{AccountHolds, FindHolds, GetInquiryId, MAX_QUERY_ITEMS},
@@ -108,7 +109,7 @@ impl HeldAccount {
         self.inquiry.as_ref().filter(|inquiry| inquiry.balance.is_none())
     }
 
-    fn read_inquiry(&mut self, connection: &Connection, account: &AccountId) -> Result<()> {
+    fn read_inquiry(&mut self, connection: &Connection, directory: &BankDirectory, account: &AccountId) -> Result<()> {
         let sql = "SELECT * FROM balance_inquiries WHERE account_id = ? AND sequence >= ? AND sequence < ?
                    ORDER BY sequence DESC LIMIT 1";
         let values = (encode(account), self.holds.version_sequence.0, self.entry_count);
@@ -120,7 +121,11 @@ impl HeldAccount {
                 balance: row.parse_optional("balance")?,
             })
         });
-        self.inquiry = inquiry.optional()?;
+        // Custodians give a successor no shares for an inquiry of its predecessor's time.
+        self.inquiry = inquiry.optional()?.filter(|inquiry| {
+            inquiry.balance.is_some()
+                || !has_successor_since(&directory.committees, directory.get_bank(), inquiry.time_ms)
+        });
         Ok(())
     }
 }
@@ -156,8 +161,9 @@ impl Holds {
         let mut is_requested = false;
         loop {
             let balances_stored = self.balances_stored.notified();
-            records
-                .read(|connection| pending.iter_mut().try_for_each(|(id, held)| held.read_inquiry(connection, id)))?;
+            records.read(|connection| {
+                pending.iter_mut().try_for_each(|(id, held)| held.read_inquiry(connection, &self.directory, id))
+            })?;
             pending.retain(|(_, held)| held.get_pending_inquiry().is_some());
             if pending.is_empty() {
                 return Ok(());
