@@ -15,7 +15,7 @@ use septet_ledger::{AccountBody, AccountKind, ProvenOperation, Sequence};
 use septet_mailbox::{GetPublicNoteFilter, GetTile, HostRequest as _, RefusalCode};
 use septet_wallet::{ConnectionSettings, Options, SharedNetwork, generate_mnemonic_for_bank};
 use std::collections::{BTreeMap, BTreeSet};
-use std::{cell::Cell, fs, path::Path};
+use std::{cell::Cell, fs, path::Path, time::Duration};
 use tokio::net::TcpListener;
 
 fn read_all_files(path: &Path) -> Vec<Vec<u8>> {
@@ -211,6 +211,46 @@ async fn restores_and_pays_without_naming_an_operation() {
     assert!(requests.iter().all(is_private), "the restore names an operation: {requests:#?}");
     assert_eq!(count_leaf_tiles(&user), 0);
     check_withdrawals(&network, std::slice::from_ref(&user), 900).await;
+}
+
+/// A read of paths has the note count of an anchor, which would link it to the few operations with that anchor.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn takes_a_new_anchor_after_a_read_of_paths() {
+    let network = Network::start().await;
+    let user = User::create(&network, 1_000).await;
+    user.run_command(&WITHDRAW).await;
+    user.restore_from_seed().await;
+    // The wallet omits its delays unless the ledger has gained 3,285 entries.
+    network.commit_outputs(&[None; 3_300]).await;
+    network.wait_for_anchor().await;
+    network.wait_for_new_anchor().await;
+
+    let (sender, mut reads) = tokio::sync::mpsc::unbounded_channel();
+    user.gateways.set_policy(move |exchange| {
+        let (release_sender, receiver) = tokio::sync::oneshot::channel::<()>();
+        if exchange.list_tables().iter().any(|table| matches!(table, Table::Paths { .. })) {
+            sender.send(release_sender).ok();
+        }
+        Behavior::ForwardAfter(receiver)
+    });
+    let delay_reads = async {
+        let release_sender = tokio::time::timeout(TIMEOUT, reads.recv()).await.expect("the payment reads no paths");
+        let read_time_ms = jiff::Timestamp::now().as_millisecond() as u64;
+        // The wallet reuses a context for 300 ms.
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        network.wait_for_new_anchor().await;
+        drop((release_sender, reads));
+        read_time_ms
+    };
+    let mut options = network.create_options(Options::default()).await;
+    options.settings.max_delay_ms = 100;
+    let wallet = user.open_with_options(options);
+    user.gateways.take_exchanges();
+    let (read_time_ms, result) = tokio::join!(delay_reads, wallet.pay(create_withdrawal(100)));
+    result.unwrap();
+    let operation = user.gateways.take_exchanges().iter().find_map(Exchange::to_operation).unwrap();
+    let anchor_time_ms = get_account_body(&operation).header.anchor_time_ms;
+    assert!(anchor_time_ms > read_time_ms, "the anchor of {anchor_time_ms} precedes the read at {read_time_ms}");
 }
 
 /// A snapshot, or a receipt of an earlier committee, gives only a sequence number. Entries have no, one or two outputs.

@@ -455,6 +455,7 @@ impl Account {
                 (self.progress.may_lack_payments, self.progress.has_provisional_gap) = (false, false)
             }
             Input::RecordAccess => self.progress.access_time_ms = step.time_ms,
+            Input::RecordWitnessRead { time_ms } => attempts::record_witness_read(self, time_ms),
             Input::UpdateHolds { amounts, time_ms } => {
                 self.progress.holds.update_amounts(amounts, time_ms);
                 (self.frozen_time_ms, self.may_burn) = (None, true);

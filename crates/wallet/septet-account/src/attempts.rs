@@ -4,7 +4,7 @@
 
 use crate::PaymentId;
 use crate::assembly::{Assembly, Draft, Purpose, assemble_operation};
-use crate::chains::{Action, Attempt, Head, Phase, Proving, list_subaccounts};
+use crate::chains::{Action, Attempt, Head, Phase, Proving, SecondDelay, list_subaccounts};
 use crate::step::{MAX_RETRY_DELAY_MS, Step};
 use crate::{Account, Answer, Failure, Request, RequestId, Witness};
 use crate::{Instruction, Recipient, settlement::MAX_WITHDRAWAL_DELAY_MS};
@@ -33,15 +33,47 @@ pub(crate) fn start_attempt(
     (action, payment): (Action, Option<PaymentId>),
     positions: Vec<u64>,
 ) {
+    let max_delay_ms = get_max_delay_ms(account, &positions);
     positions.iter().for_each(|&position| account.notes.reserve_note(position));
     payment.inspect(|&id| account.payments.reserve_payment(id));
     let chain = &mut account.chains[subaccount];
     let get_time_ms =
         |head: Head| if action == Action::Gather { head.gathering_start_ms } else { head.settlement_time_ms };
     let event_time_ms = account.progress.access_time_ms.max(chain.head.map_or(0, get_time_ms));
-    let max_delay_ms = if positions.len() > 1 { 0 } else { account.settings.max_delay_ms };
     let phase = Phase::Waiting { due_time_ms: event_time_ms.min(step.time_ms) + step.generate_number(max_delay_ms) };
-    chain.attempt = Some(Attempt { action, payment, positions, submissions: None, phase, failure_count: 0 });
+    let second_delay = SecondDelay::Unneeded;
+    chain.attempt =
+        Some(Attempt { action, payment, positions, submissions: None, phase, failure_count: 0, second_delay });
+}
+
+/// Returns the longest delay of an attempt with the notes at `positions`. A sweep has none.
+fn get_max_delay_ms(account: &Account, positions: &[u64]) -> u32 {
+    if positions.len() > 1 { 0 } else { account.settings.max_delay_ms }
+}
+
+/// Concurrent attempts share their anchor and the nodes that were read, so the read concerns all of them.
+pub(crate) fn record_witness_read(account: &mut Account, time_ms: u64) {
+    account.progress.access_time_ms = account.progress.access_time_ms.max(time_ms);
+    for subaccount in list_subaccounts() {
+        if let Some(Attempt { second_delay: second_delay @ SecondDelay::Unneeded, .. }) =
+            &mut account.chains[subaccount].attempt
+        {
+            *second_delay = SecondDelay::Required;
+        }
+    }
+}
+
+/// Returns whether the attempt must discard its witness, whose anchor banks could link to a read, and wait for another.
+fn start_second_delay(account: &mut Account, step: &mut Step, subaccount: Subaccount) -> bool {
+    let attempt = account.chains[subaccount].attempt.as_ref().expect("the subaccount has an attempt");
+    let max_delay_ms = get_max_delay_ms(account, &attempt.positions);
+    if attempt.second_delay != SecondDelay::Required || max_delay_ms == 0 {
+        return false;
+    }
+    let due_time_ms = account.progress.access_time_ms.min(step.time_ms) + step.generate_number(max_delay_ms);
+    let attempt = get_attempt(account, subaccount);
+    (attempt.phase, attempt.second_delay) = (Phase::Waiting { due_time_ms }, SecondDelay::Started);
+    true
 }
 
 /// Removes the subaccount's attempt, if it has one. It must never have been submitted, or its state must be spent.
@@ -132,7 +164,7 @@ pub(crate) fn advance_attempt(
             account.chains.save_chain(step, subaccount);
         }
         (Phase::Fetching { source, .. }, Answer::Witness(witness)) => {
-            if check_witness(account, step, subaccount, &witness) {
+            if check_witness(account, step, subaccount, &witness) && !start_second_delay(account, step, subaccount) {
                 request_proof(account, step, subaccount, source, &witness);
             }
         }

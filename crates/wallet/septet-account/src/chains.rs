@@ -98,6 +98,18 @@ pub(crate) struct Attempt {
     pub phase: Phase,
     #[borsh(skip)]
     pub failure_count: u32,
+    #[borsh(skip)]
+    pub second_delay: SecondDelay,
+}
+
+/// The delay after an [`crate::Input::RecordWitnessRead`]. There is at most one, because without hosts every witness
+/// can need such a read.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum SecondDelay {
+    #[default]
+    Unneeded,
+    Required,
+    Started,
 }
 
 impl Attempt {

@@ -76,6 +76,9 @@ pub enum Input {
     ApplyRestart(RestartCutoff),
     /// The driver has just done something that could identify the wallet, such as reading its mailbox.
     RecordAccess,
+    /// The driver has read a part of a witness at the banks. This is an access too, and an attempt that has begun before it
+    /// starts its delay again, once, and then takes a new anchor. It must precede the [`Answer::Witness`].
+    RecordWitnessRead { time_ms: u64 },
     /// The result of a request. A repeated or outdated answer is harmless.
     Answer(RequestId, Answer),
 }

@@ -151,6 +151,7 @@ fn rewind_chain(account: &mut Account, step: &mut Step, subaccount: Subaccount, 
             submissions: Some(Submissions { expiry_ms: u64::MAX, ..Submissions::default() }),
             phase: Phase::default(),
             failure_count: 0,
+            second_delay: Default::default(),
         });
         account.chains.save_chain(step, subaccount);
     }

@@ -137,6 +137,31 @@ impl Network {
         tokio::try_join!(self.shared.fetch_parameters(&context), self.update_freeze_view(&context)).map(drop)
     }
 
+    /// Runs `read`, which asks the banks for a part of a witness that differs between wallets.
+    pub(crate) async fn record_witness_read<T>(&self, read: impl Future<Output = T>) -> T {
+        // A host's answer can cancel the read after the banks have seen it.
+        *self.state.witness_read_time.lock() = Some(Instant::now());
+        let result = read.await;
+        *self.state.witness_read_time.lock() = Some(Instant::now());
+        result
+    }
+
+    /// Returns the time of the last read of paths or of the freeze list at the banks since the previous call.
+    ///
+    /// The core needs it as [`septet_account::Input::RecordWitnessRead`] before any witness.
+    pub fn take_witness_read_time(&self) -> Option<Instant> {
+        self.state.witness_read_time.lock().take()
+    }
+
+    /// Returns the nodes in the paths of `positions`, by private reads.
+    async fn fetch_nodes_from_banks(&self, context: &Context, positions: &[u64]) -> Result<PartialNoteTree> {
+        if positions.is_empty() {
+            return Ok(PartialNoteTree::default());
+        }
+        let (banks, anchor) = (self.shared.create_bank_session(), context.get_checkpoint().anchor);
+        self.record_witness_read(Box::pin(banks.fetch_note_paths(&anchor, context.get_frontier(), positions))).await
+    }
+
     fn get_path_nodes(&self, position: u64) -> PartialNoteTree {
         self.lock_records().get_value(&Key::Path(position)).unwrap_or_default()
     }
@@ -158,11 +183,8 @@ impl Network {
             GetTile::for_path(context, &self.get_path_nodes(position), position).is_some_and(|tile| tile.level == 0)
         };
         let missing = Vec::from_iter(BTreeSet::from_iter(positions.iter().copied().filter(lacks_lowest_nodes)));
-        if !missing.is_empty() {
-            let nodes =
-                self.shared.create_bank_session().fetch_note_paths(&anchor, context.get_frontier(), &missing).await?;
-            missing.iter().for_each(|&position| self.store_path(position, &nodes, anchor.note_count));
-        }
+        let nodes = self.fetch_nodes_from_banks(context, &missing).await?;
+        missing.iter().for_each(|&position| self.store_path(position, &nodes, anchor.note_count));
         self.fetch_paths(context, positions).await
     }
 
@@ -178,8 +200,7 @@ impl Network {
                 |(position, nodes): &(u64, PartialNoteTree)| context.compute_leaf_witness(nodes, *position);
             let missing = known_nodes.iter().filter(|known| compute_witness(known).is_none());
             let missing = Vec::from_iter(BTreeSet::from_iter(missing.map(|(position, _)| *position)));
-            let banks = self.shared.create_bank_session();
-            let nodes = banks.fetch_note_paths(&anchor, context.get_frontier(), &missing).await?;
+            let nodes = self.fetch_nodes_from_banks(context, &missing).await?;
             let complete_witness =
                 |known| compute_witness(known).or_else(|| context.compute_leaf_witness(&nodes, known.0));
             let witnesses = known_nodes.iter().map(complete_witness).collect::<Option<Vec<_>>>();

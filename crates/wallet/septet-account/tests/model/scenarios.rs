@@ -187,6 +187,37 @@ fn delays_a_payment_only_after_a_recent_access() {
 }
 
 #[test]
+fn delays_a_payment_once_if_its_witnesses_need_the_banks() {
+    // Returns the time from the first witness to the proof's request, and the number of witnesses.
+    let measure_payment = |world: &mut World, number: u32, needs_banks: bool| {
+        world.ledger.time_ms += 5_000;
+        world.pay_instructions(PAYER, vec![create_payment(number, 1, 1)]);
+        world.run_steps();
+        let (start_ms, mut witness_count) = (world.ledger.time_ms, 0);
+        while matches!(world.messages[0].request, Request::FetchWitness { .. }) {
+            witness_count += 1;
+            assert!(witness_count <= 2, "the wallet repeats its delay");
+            let read = Input::RecordWitnessRead { time_ms: world.ledger.time_ms };
+            world.wallets[PAYER].inputs.extend(needs_banks.then_some(read));
+            world.deliver_message(0, false);
+            world.run_steps();
+            world.run_until(|world| !world.messages.is_empty());
+        }
+        let delay_ms = world.ledger.time_ms - start_ms;
+        world.run_until_idle();
+        assert_eq!(take_results(world, PAYER), [Ok(1)]);
+        (delay_ms, witness_count)
+    };
+    let mut world = create_world(Settings::default(), 1_000);
+    let (delays_ms, counts): (Vec<_>, Vec<_>) = (0..20).map(|number| measure_payment(&mut world, number, true)).unzip();
+    assert_eq!(counts, [2; 20]);
+    assert_eq!(BTreeSet::from_iter(delays_ms.iter().map(|delay_ms| delay_ms / 1_501)), [0, 1, 2].into());
+    assert_eq!(measure_payment(&mut world, 20, false), (0, 1));
+    let mut quiet_world = create_world(Settings { max_delay_ms: 0, ..Settings::default() }, 1_000);
+    assert_eq!(measure_payment(&mut quiet_world, 0, true), (0, 1));
+}
+
+#[test]
 fn spreads_a_payroll_over_subaccounts_and_repeats_it_from_an_old_copy() {
     let mut world = create_world(SHOP, 300 * 10);
     let (backup, rows) = (world.wallets[PAYER].disk.clone(), (0..300).map(|number| create_payment(number, 1, 10)));

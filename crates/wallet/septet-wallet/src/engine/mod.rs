@@ -124,7 +124,11 @@ impl Engine {
     }
 
     pub fn get_time_ms(&self) -> u64 {
-        self.clock_origin.1 + self.clock_origin.0.elapsed().as_millis() as u64
+        self.to_time_ms(Instant::now())
+    }
+
+    fn to_time_ms(&self, instant: Instant) -> u64 {
+        self.clock_origin.1 + instant.duration_since(self.clock_origin.0).as_millis() as u64
     }
 
     pub fn report_progress(&self, activity: &'static str, completed: u64, total: u64) {

@@ -191,7 +191,8 @@ impl Store {
         Input::Answer(completion.id, completion.result.unwrap_or(Answer::Failed))
     }
 
-    /// Returns the inputs that must precede all others: the ledger's new restarts, and the requests issued offline.
+    /// Returns the inputs that must precede all others: the ledger's new restarts, a read at the banks for a witness, and
+    /// the requests issued offline.
     fn list_leading_inputs(
         &mut self,
         engine: &Engine,
@@ -201,6 +202,8 @@ impl Store {
         let restarts = engine.network.list_restarts().into_iter();
         let restarts = restarts.filter(|restart| restart.number > account.get_restart_count());
         let mut inputs: Vec<_> = restarts.map(Input::ApplyRestart).collect();
+        let read_time = engine.network.take_witness_read_time();
+        inputs.extend(read_time.map(|time| Input::RecordWitnessRead { time_ms: engine.to_time_ms(time) }));
         if !std::mem::replace(&mut self.is_online, true) {
             inputs.extend(std::mem::take(&mut self.state.may_be_copy).then_some(Input::RecordCopy));
             for (key, value) in self.records.list_records(Partition::UNWATCHED_REQUESTS)? {
