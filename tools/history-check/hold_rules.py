@@ -99,6 +99,11 @@ def check_refusals(history: History, model: HoldModel) -> None:
         amount = sum(history.intents[memo]["amount"] for memo in (unpaid_memos if is_interrupted else event["memos"]))
         message = f"{name} refused {amount} with {known} and holds of at most {held}: {event['result']}"
         history.require(amount > known - held, "false_insufficient_funds", message, event)
+        if is_interrupted:
+            # An amount of 0 also exceeds what a large hold leaves.
+            _, end_count = history.get_entry_counts(start, event["end"])
+            has_unpaid_row = any(history.commits.get(memo, end_count) >= end_count for memo in event["memos"])
+            history.require(has_unpaid_row, "false_insufficient_funds", f"all rows are paid, but {message}", event)
         if len(event["memos"]) == 1:
             history.require(event["memos"][0] not in history.commits, "refused_payment_committed", message, event)
 

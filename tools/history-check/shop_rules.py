@@ -8,10 +8,10 @@ from history import History
 from ledger_format import parse_sequence
 
 
-def is_excess_refund(history: History, path: str) -> bool:
-    """Returns whether the refund at `path` has failed, and the paid refunds of its sale leave too little for it.
+def is_excess_refund(history: History, path: str, refusal_time: float) -> bool:
+    """Returns whether the refund at `path` has failed, and the refunds before `refusal_time` leave too little for it.
 
-    An old copy of the shop can accept such a refund before it knows the others.
+    Only an old copy of the shop can accept such a refund, before it knows the others.
     """
     statuses = {
         event["path"].removeprefix("refunds/"): event["result"].get("status")
@@ -20,8 +20,11 @@ def is_excess_refund(history: History, path: str) -> bool:
     }
     intent = history.intents[path.removeprefix("refunds/")]
     paid_intents = [history.intents[memo] for memo, status in statuses.items() if status == "paid"]
-    total = intent["amount"] + sum(item["amount"] for item in paid_intents if item["sale"] == intent["sale"])
-    return statuses.get(intent["memo"]) == "failed" and bool(total > history.intents[intent["sale"]]["amount"])
+    earlier_intents = [item for item in paid_intents if item["sale"] == intent["sale"] and item["end"] < refusal_time]
+    total = intent["amount"] + sum(item["amount"] for item in earlier_intents)
+    is_excess = bool(total > history.intents[intent["sale"]]["amount"])
+    is_old_copy = any(event["end"] < refusal_time for event in history.events["shop_replacement"])
+    return statuses.get(intent["memo"]) == "failed" and is_excess and is_old_copy
 
 
 def check_shop(history: History) -> None:
@@ -44,7 +47,8 @@ def check_shop(history: History) -> None:
         if event["status"] != 200:
             codes = ("excess_refund", "not_found") if kind == "refunds" else ("not_found",) * (path in lost_paths)
             is_expected = event["status"] == 503 or (path not in states and result["code"] in codes)
-            is_expected = is_expected or (result["code"] == "excess_refund" and is_excess_refund(history, path))
+            if not is_expected and kind == "refunds" and result["code"] == "excess_refund":
+                is_expected = is_excess_refund(history, path, event["end"])
             history.require(is_expected, "unexpected_shop_error", f"{path}: {result}", event)
             continue
         if kind == "payments":
