@@ -123,7 +123,8 @@ sign a receipt for an entry without one. `receives_receipts_of_an_earlier_commit
 
 A third run at 20 payments/s had `--seed 47 --duration-s 330 --episodes destructive destructive clock_errors lose_disks successor majority majority`, and drew wrong clocks, restored disks, partitions and four successors.
 **It was stopped before its final reads, so its record is unchecked.** Two approvals of seizures at a successor each waited for minutes, and were repeated without success. Their balances had been disclosed before the succession. By the code, custodians refuse a
-successor the shares of such an order, but its console keeps the balance as pending. This is not fixed and has no test. The console should report that balance as outdated.
+successor the shares of such an order, but its console keeps the balance as pending. It now reports that balance as outdated, so the approval fails at once and asks for a balance order.
+`asks_a_successor_for_a_new_balance_order_before_a_seizure` is the test.
 
 ## The observer
 
@@ -146,4 +147,28 @@ Neither P5 nor P6 has been measured at that rate or on an idle machine.
 
 The first row is not chance. All 48 payments after a killed `pay` or a restore read `Paths` at the banks, and none of the other 96 did. The wallet takes its anchor first, so its delay precedes that read and does not hide it. By the code,
 the request also has the anchor's `note_count`, which leaves only the payments of that anchor. No rule of the observer uses that. A bank thus learns that one of those payments follows an operation in a window of at least
-10,240, but no account. This is not fixed and has no test. The wallet should treat the read as an access, wait, and take a new anchor.
+10,240, but no account.
+
+The network layer now notes the time of each read of paths or of the freeze list at the banks, and the core gets it before its next step. Every open attempt then discards its next witness, and starts its delay again from that read.
+A flag in the witness would have been simpler, but it misses a witness that is fetched again for a slow proving key, one that fails after its read, and other subaccounts that share the anchor. Contexts and parameters from the
+banks do not count: they are equal for all wallets, and a new anchor needs another context. An attempt waits only once, so a second witness that also needs the banks keeps the leak. That takes an outage of the hosts, or
+a leaf whose 64 neighbors were incomplete at the first anchor. `takes_a_new_anchor_after_a_read_of_paths` and `delays_a_payment_once_if_its_witnesses_need_the_banks` are the tests. The observer has not been run again.
+
+## Review of the check's own changes
+
+Another model read the fix for old receipts, and the three rules that the runs above had relaxed.
+
+**The fix for old receipts could stop a shop's mail for good.** After both polls have failed, the listener reads the mailboxes itself every 2 s, and its polls did not run meanwhile. A poll that was looking up a receipt kept the lock of the output
+queue, for which that read waited. The host's timeout had ended this wait until the fix moved the lookups out of it. Lookups that fail during a change of the committee, and then take over 2 s, were enough. Each poll now runs as a task, and
+`reads_mail_while_a_suspended_poll_looks_up_a_receipt` is the test.
+
+The rest is sound: a cursor advances only with all lookups of its page, and concurrent lookups share their reads of outputs. Two costs remain, and neither was measured. A full page starts 64 searches at once, each with a context of its own from the banks,
+and a listener does so for both hosts. And one failed read discards all results of the page, which is then read again.
+
+| Rule | Judgement | Change |
+|---|---|---|
+| A refund that is refused after it was accepted | Too weak. Any shop could do so, and a refund that was entered only after the refusal could justify it | It needs an earlier replacement by an old copy, and counts only earlier refunds |
+| A refused balance order | Sound: the account must have had no active hold within 2 s of the command | None |
+| A batch that a hold has stopped | Sound if a row is unpaid. Under a hold above the balance, it also accepted `partly_paid` for a batch with all rows paid | One row must be unpaid |
+
+The record of run 2 still passes these rules. That of the last run had been deleted. The first refusal of a refund as too large is still not judged, as before these changes.

@@ -2,15 +2,18 @@
 
 use crate::common::{EXECUTABLE, TIMEOUT, retry_until_ok, wait_until};
 use crate::gateway::Behavior;
-use crate::network::Network;
+use crate::network::{HOME_BANK, Network};
 use crate::user::{User, get_text};
+use septet_account::{Input, Keys, parse_mnemonic};
 use septet_api::{ErrorCode, reads::Table};
 use septet_config::files;
 use septet_crypto::{BankId, QUORUM};
 use septet_ledger::{CommitCertificate, CommitteeEpoch, NetworkFile, Role, WithChanges};
+use septet_wallet::SharedNetwork;
 use serde_json::Value;
 use std::time::Duration;
-use tokio::{sync::oneshot, time::sleep};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{sleep, timeout};
 
 /// The banks' operators, who keep their files in the directory of `user`.
 struct Operators<'a> {
@@ -142,4 +145,45 @@ async fn receives_receipts_of_an_earlier_committee_through_slow_banks() {
     // A busy machine can make one request exceed the timeout, which fails only that sync.
     let balance = retry_until_ok(async || payee.try_command(&["sync"]).await).await["balance"].take();
     assert_eq!(balance["available"], "3.00");
+}
+
+/// A listener reads the mailboxes itself after its polls have failed, and does not advance the polls meanwhile.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_mail_while_a_suspended_poll_looks_up_a_receipt() {
+    let mut network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    payer.run_command(&["pay", &payee.create_request("1", "").await]).await;
+    Operators { network: &network, user: &payer }.replace_member(1, "--keys consensus").await;
+    network.cluster.wait_until_ready(TIMEOUT).await.unwrap();
+    let phrase = get_text(&payee.run_command(&["show", "--seed-phrase"]).await["seed_phrase"]);
+    let keys = Keys::derive(&parse_mnemonic(&phrase).unwrap().to_seed(""), HOME_BANK);
+    let network_file: NetworkFile = files::read_json(&payee.get_path("network.json")).unwrap();
+    let settings = files::read_json(&payee.get_path("septet-wallet/connection.json")).unwrap();
+    let shared = SharedNetwork::new(network_file.into(), settings).unwrap();
+    let wallet = septet_wallet_network::Network::new(shared, keys.into(), []);
+
+    let (sender, mut reads) = mpsc::unbounded_channel();
+    payee.gateways.set_policy(move |exchange| match exchange.list_tables().first() {
+        // On a large ledger, no scan of the outputs can replace the hosts.
+        Some(Table::Outputs { .. }) => Behavior::Reject(ErrorCode::Unavailable),
+        Some(Table::Notes { .. }) => {
+            let (release_sender, receiver) = oneshot::channel();
+            sender.send(release_sender).ok();
+            Behavior::ForwardAfter(receiver)
+        }
+        _ => Behavior::Forward,
+    });
+    let mut listener = wallet.listen_for_mail(false);
+    let wait_for_mail = async {
+        loop {
+            listener.wait_for_mail().await;
+        }
+    };
+    tokio::select! {
+        _ = wait_for_mail => {}
+        _ = reads.recv() => drop(reads),
+    }
+    let read_mail = retry_until_ok(async || wallet.read_mail(false).await);
+    let mail = timeout(TIMEOUT, read_mail).await.expect("the read waits for the suspended poll");
+    assert!(mail.inputs.iter().any(|input| matches!(input, Input::Receive(_))));
 }

@@ -39,6 +39,16 @@ pub struct MailListener {
     fallback_time: Instant,
 }
 
+/// Runs one poll as a task, which ends when this future is dropped. It returns `None` if the runtime shuts down.
+///
+/// A poll takes locks that other reads need, so it must continue while the listener runs such a read, or is not called.
+async fn run_in_task<T: Send + 'static>(poll: impl Future<Output = T> + Send + 'static) -> Option<T> {
+    let mut tasks = tokio::task::JoinSet::new();
+    tasks.spawn(poll);
+    let result = tasks.join_next().await?;
+    result.map_err(|error| error.try_into_panic().map(|payload| std::panic::resume_unwind(payload))).ok()
+}
+
 impl Network {
     /// Starts from the last accepted mail. With `is_direct`, the hosts see the connections, and no relay does.
     pub fn listen_for_mail(&self, is_direct: bool) -> MailListener {
@@ -74,34 +84,37 @@ impl Network {
         let position = self.get_mailbox_record(session.get_host_name()).position;
         stream::unfold(
             (self.clone(), session, position, Duration::ZERO, is_direct.then_some(false)),
-            async |(network, session, position, delay, is_periodic)| {
-                let is_periodic = match is_periodic {
-                    Some(is_periodic) => is_periodic,
-                    None => network.measure_is_ledger_busy().await,
-                };
-                sleep(delay).await;
-                let wait_time = if is_periodic { Duration::ZERO } else { Duration::from_millis(MAX_WAIT_MS.into()) };
-                let start = Instant::now();
-                let read_page = || async {
-                    let mut page = network.read_page(&session, position, wait_time).await?;
-                    network.look_up_receipts(&mut page.mail).await?;
-                    Ok(page)
-                };
-                let mut page = network.read_consistently(read_page).await.ok();
-                if let Some(page) = &mut page {
-                    // A sync beside the listener may have read and acknowledged the messages after `position`.
-                    page.has_gap &=
-                        network.get_mailbox_record(&page.host).position.cursor.index <= position.cursor.index;
-                }
-                let delay = match &page {
-                    Some(page) if is_periodic && !page.mail.has_more => RELAYED_READ_INTERVAL,
-                    Some(page) if !page.mail.inputs.is_empty() => Duration::ZERO,
-                    Some(_) if !is_periodic && start.elapsed() > wait_time / 2 => Duration::ZERO,
-                    // A host that answers at once and has nothing for the account must not keep the wallet busy.
-                    _ => increase_repeat_delay(delay),
-                };
-                let position = page.as_ref().map_or(position, |page| page.position);
-                Some((page, (network, session, position, delay, Some(is_periodic))))
+            |(network, session, position, delay, is_periodic)| {
+                run_in_task(async move {
+                    let is_periodic = match is_periodic {
+                        Some(is_periodic) => is_periodic,
+                        None => network.measure_is_ledger_busy().await,
+                    };
+                    sleep(delay).await;
+                    let wait_time =
+                        if is_periodic { Duration::ZERO } else { Duration::from_millis(MAX_WAIT_MS.into()) };
+                    let start = Instant::now();
+                    let read_page = || async {
+                        let mut page = network.read_page(&session, position, wait_time).await?;
+                        network.look_up_receipts(&mut page.mail).await?;
+                        Ok(page)
+                    };
+                    let mut page = network.read_consistently(read_page).await.ok();
+                    if let Some(page) = &mut page {
+                        // A sync beside the listener may have read and acknowledged the messages after `position`.
+                        page.has_gap &=
+                            network.get_mailbox_record(&page.host).position.cursor.index <= position.cursor.index;
+                    }
+                    let delay = match &page {
+                        Some(page) if is_periodic && !page.mail.has_more => RELAYED_READ_INTERVAL,
+                        Some(page) if !page.mail.inputs.is_empty() => Duration::ZERO,
+                        Some(_) if !is_periodic && start.elapsed() > wait_time / 2 => Duration::ZERO,
+                        // A host that answers at once and has nothing for the account must not keep the wallet busy.
+                        _ => increase_repeat_delay(delay),
+                    };
+                    let position = page.as_ref().map_or(position, |page| page.position);
+                    (page, (network, session, position, delay, Some(is_periodic)))
+                })
             },
         )
     }
