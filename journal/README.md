@@ -129,6 +129,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [wallet-network](wallet-network.md) | How a wallet verifies relays, mailbox hosts and banks, and fails over between them. |
 | [wallet-leaks](wallet-leaks.md) | How a restore, a witness and a sync stopped naming operations, and which leaks must remain. |
 | [wallet-driver](wallet-driver.md) | The store, the loop and the prover around that core. |
+| [wallet-throughput](wallet-throughput.md) | What limits a payroll, and why refunds waited behind sweeps. |
 | [wallet-bindings](wallet-bindings.md) | The wallet for Kotlin, Swift and Python, and UniFFI's licence. |
 | [wallet-importer](wallet-importer.md) | How a wallet migrates from the first circuit. |
 | [shop-server](shop-server.md) | The long-running wallet of a shop. |

@@ -45,13 +45,18 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
     for subaccount in list_idle_subaccounts(account) {
         if let Some(alias) = select_alias(account, step) {
             start_attempt(account, step, subaccount, (Action::RecordAlias(alias), None), Vec::new());
-        } else if account.notes.list_free().len() >= SWEEP_NOTE_COUNT {
+        } else if account.notes.list_free().len() >= SWEEP_NOTE_COUNT && !must_avoid_sweep(account, subaccount) {
             // Fewer notes wait for later payments, each of which absorbs one at no cost.
             let positions = select_notes(account, subaccount, account.notes.list_free());
             plan_absorption(account, step, subaccount, Action::Absorb, positions);
         }
     }
     plan_due_absorption(account, step);
+}
+
+/// Only subaccount 0 pays refunds, so it starts no sweep that would wait for the prover behind those of other subaccounts.
+fn must_avoid_sweep(account: &Account, subaccount: Subaccount) -> bool {
+    subaccount == Subaccount::MAIN && account.chains.find_attempt(|attempt| attempt.positions.len() > 1).is_some()
 }
 
 /// Ends the unsubmitted sweeps if [`crate::Settings::can_sweep`] has become false, which frees their notes.
@@ -281,7 +286,8 @@ pub(crate) fn plan_gathering(account: &mut Account, step: &mut Step, required: u
         return;
     }
     let balance = account.chains[target].get_balance();
-    let note_amounts = account.notes.list_free().rev().take(SWEEP_NOTE_COUNT).map(|(amount, _)| amount);
+    let note_count = if must_avoid_sweep(account, target) { 1 } else { SWEEP_NOTE_COUNT };
+    let note_amounts = account.notes.list_free().rev().take(note_count).map(|(amount, _)| amount);
     let mut expected = balance + note_amounts.chain(list_pending_moves(account)).sum::<u128>();
     for &source in idle.iter().rev().filter(|&&source| source != target) {
         if let Some(head) = account.chains[source].head.filter(|head| head.state.balance.0 > 0 && expected < required) {
@@ -293,6 +299,6 @@ pub(crate) fn plan_gathering(account: &mut Account, step: &mut Step, required: u
     if list_pending_moves(account).any(|amount| balance + u128::from(amount) >= required) {
         return;
     }
-    let positions = select_notes(account, target, account.notes.list_free().rev());
+    let positions = select_notes(account, target, account.notes.list_free().rev().take(note_count));
     plan_absorption(account, step, target, Action::Gather, positions);
 }

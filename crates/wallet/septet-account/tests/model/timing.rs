@@ -14,6 +14,7 @@ const PROOF_INTERVALS_MS: [u64; 2] = [50, 300];
 const PROOF_LATENCY_MS: u64 = 150;
 const SUBMISSION_LATENCY_MS: u64 = 400;
 const READ_LATENCY_MS: u64 = 60;
+const SALE_AMOUNT: u64 = 1_000;
 
 struct TimedWorld {
     world: World,
@@ -98,4 +99,32 @@ fn merges_only_the_balances_that_the_payments_need() {
     timed.measure_payments(vec![create_payment(1, 1, 250), create_payment(2, 1, 250)]);
     let operation_count = timed.world.ledger.accepted.len();
     assert!(operation_count <= 10, "{operation_count} operations");
+}
+
+/// Returns the sorted durations of refunds of `amount`, in a shop that sells faster than it absorbs.
+fn measure_refunds(amount: u64) -> Vec<u64> {
+    let mut timed = TimedWorld::new(Settings { can_sweep: true, max_delay_ms: 500, ..BATCH });
+    timed.sale_amount = Some(SALE_AMOUNT);
+    let measure_refund = |number: u32| {
+        (0..if number == 0 { 2_000 } else { 100 }).for_each(|_| timed.run_tick());
+        let group = PaymentGroup::derive(&number.to_string());
+        timed.measure_payments(vec![create_payment(number, 1, amount).with_limited_group(group, Amount(amount))])
+    };
+    let mut durations_ms = Vec::from_iter((0..20).map(measure_refund));
+    durations_ms.sort();
+    println!("refunds of {amount}: {durations_ms:?} ms");
+    assert!(timed.world.get_balance(PAYER).note_count > 1_000, "the shop has no backlog");
+    durations_ms
+}
+
+#[test]
+fn refunds_a_sale_without_waiting_for_queued_sweeps() {
+    let durations_ms = measure_refunds(SALE_AMOUNT);
+    assert!(durations_ms.iter().all(|&duration_ms| duration_ms <= 2_000), "{durations_ms:?}");
+}
+
+#[test]
+fn refunds_more_than_any_note_without_waiting_for_queued_sweeps() {
+    let durations_ms = measure_refunds(10 * SALE_AMOUNT);
+    assert!(durations_ms.iter().all(|&duration_ms| duration_ms <= 4_000), "{durations_ms:?}");
 }
