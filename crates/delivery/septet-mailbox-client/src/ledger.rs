@@ -4,18 +4,18 @@ use std::time::Duration;
 
 use futures::{
     StreamExt as _,
-    future::{join_all, try_join_all},
+    future::{ready, try_join_all},
     stream::FuturesUnordered,
 };
 use rand::seq::SliceRandom as _;
 use septet_crypto::{AccountId, BankId, MAX_FAULTY_BANKS, NoteCommitment, PartialNoteTree};
-use septet_ledger::{CommitCertificate, CurrentCommittee, GatewayId, HostEntry, view::ProvingParameters};
+use septet_ledger::{CommitCertificate, CurrentCommittee, GatewayId, view::ProvingParameters};
 use septet_mailbox::{
     Context, FreezeView, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters, GetPublicNoteFilter, GetTile,
-    HostRequest, MailboxError, NoteLocation, PublicNoteFilter, TILE_NODE_COUNT, Witness,
+    HostRequest, MailboxError, NoteLocation, PublicNoteFilter, RefusalCode, TILE_NODE_COUNT, Witness,
 };
 use septet_oblivious::{Destination, RequestOptions, get_time_ms};
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::{HostError, MailboxClient, decode_response, encode_request};
 
@@ -31,6 +31,7 @@ const STRAGGLER_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONTEXT_AGE_MS: u64 = 2_500;
 /// A host gets this many hedge delays for a filter, as for a page of a mailbox.
 const FILTER_TIMEOUT_FACTOR: u32 = 12;
+const FILTER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The search for a note ends after this many tiles.
 const MAX_SEARCHED_TILES: usize = 16;
 
@@ -237,18 +238,43 @@ impl MailboxClient {
 
     /// Returns the unverified answers of the hosts of the address with `encryption_key`, without those that fail or stall.
     ///
+    /// While no host has answered and one lacks the newest notes, it repeats the request for `max_retry_time`. Hosts lag
+    /// when the banks are overloaded, and the caller's alternative is a search at those banks.
+    ///
     /// Those hosts already know when the account syncs, which the positions of `request` show.
     pub async fn fetch_public_note_filters(
         &self,
         encryption_key: &[u8; 32],
         request: &GetPublicNoteFilter,
+        max_retry_time: Duration,
     ) -> Vec<PublicNoteFilter> {
-        let fetch_filter = |host: HostEntry| async move {
-            let factor = if self.is_suspected(&host.name) { 1 } else { FILTER_TIMEOUT_FACTOR };
-            timeout(self.get_hedge_delay() * factor, self.send_request(&host.name, request)).await.ok()?.ok()
+        let options = RequestOptions { wait: ANCHOR_DELAY, ..Default::default() };
+        let (client, start) = (&Self::new(self.relays.with_request_options(options)), Instant::now());
+        let fetch_filter = |host: &String| {
+            let host = host.clone();
+            async move {
+                loop {
+                    let request_time = Instant::now();
+                    let time_limit = ANCHOR_WAIT + self.get_hedge_delay() * FILTER_TIMEOUT_FACTOR;
+                    match timeout(time_limit, client.send_request(&host, request)).await.ok()? {
+                        Ok(filter) => return Some((host, filter)),
+                        Err(error)
+                            if error.get_code() == Some(RefusalCode::UnknownState)
+                                && start.elapsed() < max_retry_time => {}
+                        Err(_) => return None,
+                    }
+                    // An honest host has held the request for longer.
+                    sleep_until(request_time + FILTER_RETRY_INTERVAL).await;
+                }
+            }
         };
-        let hosts = self.select_hosts(encryption_key).into_iter().flatten();
-        join_all(hosts.map(fetch_filter)).await.into_iter().flatten().collect()
+        let hosts = Vec::from_iter(self.select_hosts(encryption_key).into_iter().flatten().map(|host| host.name));
+        let mut answers = FuturesUnordered::from_iter(hosts.iter().map(fetch_filter)).filter_map(ready);
+        let Some((first_host, first_filter)) = answers.next().await else { return Vec::new() };
+        let is_suspected = hosts.iter().all(|host| *host == first_host || self.is_suspected(host));
+        let straggler_delay = self.get_hedge_delay() * if is_suspected { 1 } else { FILTER_TIMEOUT_FACTOR };
+        let second_filter = timeout(straggler_delay, answers.next()).await.ok().flatten().map(|(_, filter)| filter);
+        [first_filter].into_iter().chain(second_filter).collect()
     }
 
     /// Returns the shard of `account` under the freeze root of `context`. It sends nothing if `previous` has that root.
@@ -282,9 +308,7 @@ impl MailboxClient {
         };
         // The group is too large if the list is uneven, or if the host has understated the number of accounts.
         match fetch_shards(update.summary.account_count).await {
-            Err(error) if error.get_code() == Some(septet_mailbox::RefusalCode::TooLarge) => {
-                fetch_shards(u64::MAX).await
-            }
+            Err(error) if error.get_code() == Some(RefusalCode::TooLarge) => fetch_shards(u64::MAX).await,
             result => result,
         }
     }

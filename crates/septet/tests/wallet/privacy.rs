@@ -323,6 +323,22 @@ async fn searches_for_deposits_at_the_banks_only_if_a_host_has_seen_one() {
         hosts.send_request("host-2", &request).await.unwrap_err().get_code() == Some(RefusalCode::UnknownState)
     };
     wait_until("the host refuses", is_refused).await;
+
+    // Hosts that lack the requested notes for longer than they hold a request must not cause a search at the banks.
+    let receives_filter = async || {
+        let end = network.get_status().await.certified_checkpoint.checkpoint.note_count + 1;
+        let request = GetPublicNoteFilter { prefix: 0, prefix_bits: 0, positions: 0..end, restart_time_ms: 0 };
+        let commit_later = async {
+            _ = tokio::join!(hosts.send_request("host-1", &request), hosts.send_request("host-2", &request));
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+            network.commit_outputs(&[None]).await;
+        };
+        let key = user.get_address().encryption_key;
+        !tokio::join!(hosts.fetch_public_note_filters(&key, &request, crate::common::TIMEOUT), commit_later)
+            .0
+            .is_empty()
+    };
+    wait_until("the client receives a filter", receives_filter).await;
 }
 
 /// The wallets receive in different tiles of one window, and pay at different times.

@@ -97,7 +97,8 @@ impl Network {
         let key = BucketKey::for_account(&self.get_account_tag());
         let request =
             GetPublicNoteFilter::for_key(key, cohort.get_prefix_bits(), start..end, self.get_restart_time_ms());
-        let filters = hosts.fetch_public_note_filters(&address.encryption_key, &request).await;
+        let max_retry_time = self.shared.get_timeout() / 2;
+        let filters = hosts.fetch_public_note_filters(&address.encryption_key, &request, max_retry_time).await;
         if filters.is_empty() || filters.iter().any(|filter| filter.may_contain(key)) {
             return Ok(None);
         }
