@@ -65,7 +65,7 @@ An idle shop refunds in 0.52 s. At 40 sales/s the shop uses 11 of its 16 cores. 
 
 | Test, at `a86139cc` | Result | Target |
 |---|---|---|
-| `measure_interrupted_payroll` with 1,000 addresses, killed after 25 s | 180 s, and the balance was exact. At that rate 10,000 take **30 minutes** | 10 minutes |
+| `measure_interrupted_payroll` with 1,000 addresses, killed after 25 s | 180 s, and the balance was exact. Most of that is [a fixed cost](wallet-throughput.md), and 10,000 rows were not run | 10 minutes |
 | `measure_restore`: 1,000 payments among 50,000 others, without a scan or other load | 2.2 s and 31 MB | 30 s |
 | `measure_webhooks` at 20 sales/s | From `paid` to the webhook: p50 1 ms, p99 8 ms | |
 
