@@ -161,6 +161,11 @@ async fn reads_mail_while_a_suspended_poll_looks_up_a_receipt() {
     let settings = files::read_json(&payee.get_path("septet-wallet/connection.json")).unwrap();
     let shared = SharedNetwork::new(network_file.into(), settings).unwrap();
     let wallet = septet_wallet_network::Network::new(shared, keys.into(), []);
+    // The receipt needs no lookup until the wallet has learned of the new committee.
+    wait_until("the wallet has the new committee", async || {
+        wallet.prefetch_witness().await.is_ok() && !wallet.get_shared().get_committees().get_changes().is_empty()
+    })
+    .await;
 
     let (sender, mut reads) = mpsc::unbounded_channel();
     payee.gateways.set_policy(move |exchange| match exchange.list_tables().first() {
