@@ -60,3 +60,9 @@ The first version of `phase_profiles` reported every percentile as zero: it foun
 1. Validators take 103 us per payment and bank against 25, and did not gain from AVX2. Their time is in the kernel, copies and signatures, by an earlier profile.
 2. Each verifier call has a [fixed cost](verifier-fixed-cost.md) of 1.3 ms.
 3. A returning bank catches up at normal priority.
+
+## Threads of test networks
+
+A run of all tests beside other work lost ten test networks within a minute, with "failed to spawn thread". The machine allowed 32,768 threads. On 32 cores, each of a network's 28 processes
+started 32 threads for computation, so a network had about 1,500 threads in all, and `scripts/test` runs up to 24 networks. The networks of the Rust tests and of the demo now give each process
+a quarter of the cores, as the benchmark already did.

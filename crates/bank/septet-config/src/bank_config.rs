@@ -178,6 +178,14 @@ impl BankConfig {
         configured.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get)
     }
 
+    /// Gives every process `thread_count` threads for computation.
+    pub fn set_thread_count(&mut self, thread_count: NonZeroUsize) {
+        self.validator.thread_count = Some(thread_count);
+        self.custodian.thread_count = Some(thread_count);
+        self.console.thread_count = Some(thread_count);
+        self.workers.iter_mut().for_each(|worker| worker.thread_count = Some(thread_count));
+    }
+
     /// Checks the settings of a bank that has joined a consortium.
     pub(crate) fn validate(&self, is_test_network: bool) -> Result<()> {
         let version = self.format_version;

@@ -7,6 +7,7 @@ use septet_crypto::{BANK_COUNT, BankId};
 use std::{
     net::{Ipv4Addr, TcpListener},
     ops::Range,
+    thread::available_parallelism,
 };
 
 /// Below the range from which Linux and macOS assign the ports of outgoing connections.
@@ -58,9 +59,14 @@ impl PortReservation {
     }
 
     /// Assigns the block's ports to seven banks with `worker_count` workers each.
+    ///
+    /// The banks share the machine, so each process computes on a quarter of the cores, and on at least two.
     pub fn create_layouts(&self, worker_count: usize) -> Result<Vec<BankLayout>> {
         let port_count = BANK_COUNT * BankLayout::count_ports(worker_count) + SERVICE_PORT_COUNT;
         ensure!(port_count < BLOCK_SIZE.into(), "worker_count {worker_count} needs more ports than one block has");
-        create_loopback_layouts(self.base_port, worker_count)
+        let thread_count = (available_parallelism()?.get() / 4).max(2).try_into()?;
+        let mut layouts = create_loopback_layouts(self.base_port, worker_count)?;
+        layouts.iter_mut().for_each(|layout| layout.config.set_thread_count(thread_count));
+        Ok(layouts)
     }
 }

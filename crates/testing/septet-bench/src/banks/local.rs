@@ -99,13 +99,10 @@ impl LocalBanks {
 
         let ports = PortReservation::acquire()?;
         let mut layouts = ports.create_layouts(options.worker_count.get())?;
-        let thread_count = options.thread_count.or(NonZeroUsize::new((rayon::current_num_threads() / 4).max(2)));
-        for config in layouts.iter_mut().map(|layout| &mut layout.config) {
-            config.validator.thread_count = thread_count;
-            config.custodian.thread_count = thread_count;
-            config.console.thread_count = thread_count;
-            config.workers.iter_mut().for_each(|worker| worker.thread_count = thread_count);
+        if let Some(thread_count) = options.thread_count {
+            layouts.iter_mut().for_each(|layout| layout.config.set_thread_count(thread_count));
         }
+        let thread_count = layouts[0].config.validator.thread_count;
 
         let mut network = NetworkEmulator::default();
         if let Some(policy) = &workload.archive {
