@@ -31,4 +31,5 @@ No new test covers these.
 
 - If a restart loses the anchor of a file that the payment system already has, a standby that exports before the first database returns repeats those payouts. No record on the ledger is left to prevent that, so the
   manual's rule remains: start where the payment system's last file ends.
-- A given name that equals a title is dropped, so `Ing-Marie Berg` also finds `Ann-Marie Berg` with the same date of birth. The result shows such people separately.
+
+The review also found that `Ing-Marie Berg` lost `Ing` as a title, and so matched `Ann-Marie Berg`. A hyphenated word now counts as a title only if all its parts are titles.

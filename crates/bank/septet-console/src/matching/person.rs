@@ -31,13 +31,16 @@ pub(crate) fn has_same_number(first: &IdentityRecord, second: &IdentityRecord) -
 }
 
 /// Returns the words of `name` without titles, unless fewer than two are left. Any punctuation separates words.
+///
+/// Words that hyphens join are titles only if each of them is one, so `Dipl.-Ing.` is removed and `Ing-Marie` is not.
 fn remove_titles(name: &str) -> Option<String> {
     let name = name.to_lowercase();
-    let is_separator = |character: char| {
-        character.is_whitespace() || character.is_ascii_punctuation() || matches!(character, '\u{2010}'..='\u{2015}')
-    };
-    let words = name.split(is_separator).filter(|word| !word.is_empty() && !NAME_SUFFIXES.contains(word));
-    let words = Vec::from_iter(words.skip_while(|word| TITLES.contains(word)));
+    let is_hyphen = |character: char| matches!(character, '-' | '\u{2010}'..='\u{2015}');
+    let is_separator =
+        |character: char| character.is_whitespace() || (character.is_ascii_punctuation() && character != '-');
+    let is_word = |word: &&str| !word.is_empty() && !NAME_SUFFIXES.contains(word);
+    let compounds = name.split(is_separator).map(|compound| Vec::from_iter(compound.split(is_hyphen).filter(is_word)));
+    let words = Vec::from_iter(compounds.skip_while(|words| words.iter().all(|word| TITLES.contains(word))).flatten());
     (words.len() > 1).then(|| words.join(" "))
 }
 
@@ -101,6 +104,18 @@ mod tests {
         let lost_record = IdentityRecord::default();
         assert!(!has_same_number(&lost_record, &create_record(["Anna", "1985-03-04", ""])));
         assert!(!has_same_name_and_birth(&lost_record, &create_record(["", "", "T22"])));
+    }
+
+    #[test]
+    fn removes_titles_but_no_part_of_a_hyphenated_name() {
+        for (name, expected) in [
+            ("Dr.-Ing. Anna Berg", "anna berg"),
+            ("Dipl-Ing Anna Berg-Lund Jr.", "anna berg lund"),
+            ("Ing-Marie Berg", "ing marie berg"),
+            ("Dr. Ing\u{2010}Marie Berg", "ing marie berg"),
+        ] {
+            assert_eq!(remove_titles(name).as_deref(), Some(expected), "{name}");
+        }
     }
 
     #[test]
