@@ -106,6 +106,21 @@ The servers are of `baa05f26`. The wallets also have the [two changes](mailbox-s
 From `pay` to the shop's "paid" took 1.1 s at p50 and 4.1 s at p99, and a sync 1.3 s and 8.7 s. 52 of 124,105 syncs failed, the first because no host answered, and shops had 78 failed syncs, the first a late snapshot.
 The processors were older than in run 2, and a worker and a validator lost over 60% to steal time. We therefore cannot say how much of the slower syncs is due to the longer wait.
 
+## Whole payments at 8,000/s
+
+Run 3 carried 3,000/s with the banks' machines about a third busy, and one machine saturates at 500/s. So only more machines can answer what remains of A: **does `346092d6` carry the peak of 8,000 whole payments/s
+at full size through the same faults and orders, with what latency, and if not, what limits it?** We make one run, with the history check. The workload scales the syncs with the rate, to 2,757/s.
+
+The size follows from run 3's CPU times during the faults, on Zen 4. It is 99 machines of 8 cores.
+
+| Role | ms per payment | Cores at 8,000/s | Machines | Reason |
+|---|--:|--:|--:|---|
+| Validators | 1.9 | 15 | 7 | One for each bank |
+| Workers | 10.6 | 84 | 42 | Five banks remain, and reads get 4 of a worker's 8 threads. Six workers per bank use 2.8 cores each. Five would use 3.4, and those of run 1 were overloaded at 3.1 |
+| Relays | 3.7 | 29 | 12 | Eleven remain, each with at most the 1.4 Gbit/s that a relay carried in run 2 |
+| Hosts | 3.9 | 31 | 9 | Eight remain, about 58% busy as in run 3. Their load is uneven |
+| Generators | 18.9 | 151 | 29 | About 75% busy, with their tunnels |
+
 ## Settlement from one to eight machines per bank
 
 The traffic is that of `scale-out-steps.toml`, in rising steps of 5 s, on Zen 4. With one and two machines, the validator's machine also runs a worker. No run had a violation.
