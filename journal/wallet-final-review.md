@@ -28,3 +28,28 @@ The model's random runs have no limited groups and no markers. We added both for
 - **Old databases.** 0.3.0 has schema 2 and no mailbox snapshot, so the changes to schema 3 and to the snapshot need no migration.
 - **A listener beside a sync.** A listener that saves a page after a sync has acknowledged later messages can report a false gap at that host. That costs a scan only if it happens at both hosts, and loses nothing.
 - **Receipts of an earlier committee.** A failed lookup discards the whole mail with its cursors, so no receipt is lost. All lookups of a page run at once, which we did not test with a full page.
+
+## A second review, of the planner and of slow hosts
+
+Another model read the merge of remainders, the absorption without a sweep circuit, the rules for subaccount 0, the dropped aliases, the wait for a slow mailbox host, the retry of a filter, the delay after a read of a witness, and a
+successor's balances.
+
+**One hanging host delayed every sync through Tor beyond its timeout.** A sync waited twelve hedge delays for the second host, which is 24 s at the initial latency of a proxy. The search at the banks starts after ten hedge delays and 2 s.
+Once the timeout of 20 s has passed, its end cancels the read, with the first host's page and before the outage is recorded, so the next sync does the same. On a ledger with over 65,536 unscanned outputs, that search ends with an error.
+The wait now ends at half of the timeout, or one hedge delay after a later first page. `reads_one_host_at_a_high_latency_while_the_other_hangs` fails without that limit.
+
+We measured one read of about 25 s with a timeout of 8 s. The error of the search is from reading the code. Two earlier versions of the test passed without the fix, because delayed pages alone did not raise the latency estimate, and a third
+because the mock's search did not end in time to cancel the read.
+
+The model's random runs let every wallet with several subaccounts sweep, so they hardly reach the merge of remainders. We ran 600 seeds (60 each from 5000, 5100, … 5500 and 6000, … 6300) with up to 12 subaccounts, `can_sweep` mostly
+false and changing, batches of 2 to 39 rows that spend all funds, and random `RecordWitnessRead` inputs. All passed. That variant is not in the repository, and the model does not check the delays.
+
+Read, and left unchanged:
+
+- **A witness of a lost position.** The network layer waits for an anchor with that position, and fails at its timeout. If the ledger has grown past it, the path is that of another leaf. The attempt is retried either way, until the
+  read of the output discards the note. A command that is waiting can fail once. No test with real banks covers this.
+- **Filters.** If both hosts hang, or one hangs and the other fails, a sync waits 2.2 s and twelve hedge delays before it searches at the banks. Hosts that keep answering `unknown_state` add half of the timeout. Both waits are bounded.
+- **A long timeout through Tor.** Above about 45 s, the search at the banks can still end before the wait for a hanging host. On a small ledger each sync then takes that long, and has the right result.
+- **`takes_a_new_anchor_after_a_read_of_paths`** would fail if the wallet stalled for 4.5 s between two contexts before its read, because the ledger would then count as quiet.
+
+`reads_mail_while_a_suspended_poll_looks_up_a_receipt` hung in our runs of a commit that precedes `9a507de3`, which makes its wallet learn the new committee first.

@@ -212,6 +212,33 @@ async fn reads_a_suspected_host_that_alone_has_a_message() {
     .await;
 }
 
+/// A latency of 1 s, as through Tor, makes twelve hedge delays longer than the wallet's timeout.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_one_host_at_a_high_latency_while_the_other_hangs() {
+    let (network, set_forgeries) = start_network_with_forgeries().await;
+    store_notice_at_both_hosts(&network).await;
+    let settings = ConnectionSettings { timeout_seconds: 8, ..Default::default() };
+    let shared = SharedNetwork::new(network.file.clone().into(), settings).unwrap();
+    let payee = WalletNetwork::new(shared, create_keys(2), Records::new());
+    let delay_response: Forgery = Arc::new(|path, _| {
+        if [GetContext::PATH, OwnerRequest::PATH].contains(&path) {
+            tokio::task::block_in_place(|| std::thread::sleep(Duration::from_secs(1)));
+        }
+    });
+    set_forgeries([Some(delay_response.clone()), Some(delay_response.clone())]);
+    // These requests measure the latency. A saturated machine can exceed the timeout in any request.
+    for _ in 0..3 {
+        wait_until(async || payee.prefetch_witness().await.is_ok()).await;
+    }
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    let receiver = Mutex::new(receiver);
+    let withhold_response = forge_pages(move |_| _ = tokio::task::block_in_place(|| receiver.lock().recv()));
+    set_forgeries([Some(delay_response), withhold_response]);
+    // A search at the banks that ends after the timeout cancels the read in the same way.
+    let read_mail = async || tokio::time::timeout(payee.get_shared().get_timeout(), payee.read_mail(false)).await;
+    wait_until(async || matches!(read_mail().await, Ok(Ok(mail)) if list_amounts(&mail.inputs).contains(&1))).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reports_an_unread_mailbox_until_its_host_answers() {
     let ((network, set_forgeries), mut records) = (start_network_with_forgeries().await, Records::new());

@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 /// Payers can use an outdated directory for two days, so a host is read for this long after it has lost the mailbox.
 const FORMER_HOST_TIME_MS: u64 = 3 * 86_400_000;
 /// After the first host's answer, the others get this many hedge delays. The first may have lied, or missed a
-/// delivery.
+/// delivery. The wait ends earlier at half of the wallet's timeout.
 const STRAGGLER_DELAY_FACTOR: u32 = 12;
 /// The same, if the others have recently exceeded that timeout, and have not answered any request since.
 const OUTAGE_STRAGGLER_DELAY_FACTOR: u32 = 1;
@@ -213,10 +213,13 @@ impl Network {
                 is_short_timeout =
                     silent_hosts.iter().all(|host| relays.is_down(host) && awaited_host.as_ref() != Some(host));
                 let factor = if is_short_timeout { OUTAGE_STRAGGLER_DELAY_FACTOR } else { STRAGGLER_DELAY_FACTOR };
-                deadline = Instant::now() + relays.get_hedge_delay() * factor;
+                // The caller's timeout must not precede this one, or it would discard `pages`.
+                let (latest_time, now) = (start + self.shared.get_timeout() / 2, Instant::now());
+                let hedge_delay = relays.get_hedge_delay();
+                deadline = (now + hedge_delay * factor).min(latest_time.max(now + hedge_delay));
                 if pages.iter().all(|page| page.is_incomplete(min_snapshot_version) || page.awaited_host.is_some()) {
-                    // Only a silent host can have the missing messages. The caller's timeout must not precede this one.
-                    deadline = deadline.max(start + self.shared.get_timeout() / 2);
+                    // Only a silent host can have the missing messages.
+                    deadline = deadline.max(latest_time);
                 }
             }
         }
