@@ -65,6 +65,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [backup-submissions](backup-submissions.md) | Why a wallet gives its payment to three banks at once. |
 | [link-transport](link-transport.md) | The encrypted calls between bank processes. |
 | [slow-links](slow-links.md) | Priorities, flow control and hedging on links that are too slow. |
+| [earlier-figures](earlier-figures.md) | The measurements of versions 0.1.0 to 0.3.0 and of later builds, which the performance page no longer has. |
 | [final-measurements](final-measurements.md) | Measured results for slow links, overload, shops, payrolls and court orders, with the misses. |
 | [http-limits](http-limits.md) | The HTTP server's limits on memory and connections. |
 | [oblivious-transport](oblivious-transport.md) | Relays, their cost, and the gateways' keys. |

@@ -76,7 +76,7 @@ Every process executed its program again. The index above no longer opens slowly
 The changed bank, workers, custodians and consoles still execute their programs again. They hold no state that grows with the ledger.
 
 In the simulation, with 30 ms round trips, a payment that starts right after a change settles in 96 ms. `committee-change.toml` at 0.2% of full size had a gap of 1.7 s, on a machine whose load average of 300 gave
-ordinary payments a median of 1.8 s. That run shows only that six validators continued. [Performance](../docs/performance.md#changes-of-rules-keys-and-operators) has the gap at full size.
+ordinary payments a median of 1.8 s. That run shows only that six validators continued. [Performance](../docs/performance.md#faults) has the gap at full size.
 
 ## The wiped bank of the main job
 

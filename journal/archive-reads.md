@@ -37,7 +37,7 @@ of that priority, and the catalog's boundaries are cached. These changes were no
 |---|--:|--:|
 | Most threads of the whole network that were sampled in one second | 723 | 229 |
 
-Latency at those load averages says nothing. [docs/performance.md](../docs/performance.md#storage-and-recovery) has the figures of a quiet machine.
+Latency at those load averages says nothing. [Earlier figures](earlier-figures.md#storage-and-recovery) has the figures of a quiet machine.
 
 The low priority has a price. In the second run, proposing and approving the order took about 40 s. Single queries were not timed. As a precaution against their
 timeout of 30 s, a query for targets now has 4,096 instead of 16,384.

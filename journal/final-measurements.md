@@ -100,3 +100,22 @@ but the debtors' openings, which the history does not record. The p99 is that of
 | 22,000 seizures | 137 s, the last 27 without load | 205; not recorded | 150 s | **184**; 495 | 15 minutes, p99 unchanged |
 
 A batch of holds invalidates the proofs in progress, and the banks and then the wallets hash 27,000 changes before anyone can prove again. That probably explains its slow second.
+
+## Faults, deposits and cryptography
+
+These are single runs of `30e2c774` on the same kind of machine, but **on a busy host**. The programs were built together with tests, so they had the features of the development dependencies. No workload had a violation or a missed deadline.
+
+| Workload | Steal time | p50, ms | p99, ms | Longest commit gap, ms |
+|---|--:|--:|--:|--:|
+| `shard-failures --rate-scale 0.4` | 23% | 171 | 558. By phase: 845, 473, 208, 185 | 397 |
+| `committee-change` | 13% | 893 | **8,903** | **1,065** |
+| `wasted-turns --duration-scale 0.25` | 5% | 226 | **1,425** | **1,392** |
+| `delaying-leaders --duration-scale 0.25` | 7% | 285 | **471** | 220 |
+
+The shard workload had failed at this rate before [its fix](index-shards.md#why-a-refill-stopped-execution). Its slowest phase is now the first, which has no fault. We did not run its full 6,000/s again.
+In `committee-change`, workers refused 163,055 submissions as overloaded, and the generator lagged by 1.1 s at p99. Two runs of `08840828` had a p99 of 1.5 and 3.8 s. One run cannot separate the host from the code.
+
+Five batches of deposits ran at 1,367, 955, 934, 681 and 720 per second, with 13% of steal time. So the [larger page cache](books.md#why-batches-slowed-down) is not shown to meet the target of 1,000.
+
+The cryptography benchmarks had one thread and no steal time. Our timeout of 100 s ended those of the prover and of the shares before their last comparisons.
+The benchmarks of the console, the store and statements, and `dropped-payments`, were not run again.

@@ -79,7 +79,7 @@ A lookup that takes longer than the interval between blocks thus builds a queue,
 The same run with all five changes, at a load average of 230 to 355, had a p50 of 364, 302, 311 and 314 ms in the four phases. The refill's p99 fell from 5,352 to 680 ms, its goodput rose from 382 to 595 payments/s,
 and the longest commit gap fell from 850 to 333 ms. The price is a slower refill: the machines had written 430 MB when the run ended, against 1,000 MB. These are single runs, and no change was measured by itself. A comparison at a load average of 600 failed with both builds before the first fault.
 
-No wait of 2 s is on a lookup's path, so the commit gap of 2.1 s was probably that queue. The run at 2,400 payments/s has not been repeated.
+No wait of 2 s is on a lookup's path, so the commit gap of 2.1 s was probably that queue. The run at 2,400 payments/s [then passed](final-measurements.md#faults-deposits-and-cryptography), with a p99 of 185 ms during the refill.
 
 ## Not done
 

@@ -2,7 +2,7 @@
 
 ## On separate machines
 
-One run of `f2b235a` is in [performance](../docs/performance.md#the-main-job). Its mean stage times in ms: seal 7.7, check 0.9, verification 3.5,
+One run of `f2b235a` is in [earlier figures](earlier-figures.md#the-main-job). Its mean stage times in ms: seal 7.7, check 0.9, verification 3.5,
 acknowledgement 40.8, wait for a proposal 8.3, voting 21.7, certification 16.8. The wiped bank installed a certified snapshot, was ready after
 about 1.5 s, and had its history after 31 s. A 90 s run at the same rate without orders or faults gave p50 106 ms and p99 151 ms.
 
@@ -18,14 +18,14 @@ about 1.5 s, and had its history after 31 s. A 90 s run at the same rate without
 
 ## The misses
 
-These are of the [runs on one machine](../docs/performance.md#seven-banks-on-one-32-core-machine).
+These are of the [runs on one machine](earlier-figures.md#seven-banks-on-one-32-core-machine).
 
 **Erased disks.** Two banks download, verify and write 15 GB each on the disk and the cores that the five remaining banks use, and every one of those
 five is needed for each quorum. The validators' mean sync rose from 1.9 to 7.6 ms, voting from 22 to 35 ms and the acknowledgement from 40 to 55 ms. Before
 the restart, with the same two banks down, p99 was 109 to 138 ms. The worst two seconds, 540 and 573 ms, came 15 s into the install; we did not trace them.
 
 The main job's last phase has the same cause. At `ce71ff9` its p99 was 206, 445 and 768 ms, with 9, 81 and 672 core-seconds of steal time, and the other phases had 148 to 357 ms.
-On tmpfs, the same install under the same rate left p99 at [114 to 119 ms](../docs/performance.md#storage-and-recovery), which points to the disk rather than the cores.
+On tmpfs, the same install under the same rate left p99 at [114 to 119 ms](earlier-figures.md#storage-and-recovery), which points to the disk rather than the cores.
 
 **Commit gap.** Two consecutive faulty leaders cost [two view timeouts and a commit](stable-leaders.md#under-faults). Gaps of 200 to 300 ms also occur in the first second of a run.
 

@@ -76,7 +76,7 @@ their 10 s deadline: around the three outages, and during a reveal on the satura
 
 ## The hour, and latency
 
-[docs/performance.md](../docs/performance.md#storage-and-recovery) has both runs. The hour was the first long run with archiving whose history check was clean. The
+[Earlier figures](earlier-figures.md#storage-and-recovery) has both runs. The hour was the first long run with archiving whose history check was clean. The
 earlier violations came from the console that waited for its gap, from the wallet's loop, and from an S3 server that refused uploads.
 
 - A store held 83 to 99 MB after three minutes and 190 to 205 MB after sixty. Without archiving it would have held 1.96 GB. The slope is a linear fit of

@@ -3,7 +3,7 @@
 ## Problem
 
 The targets are 300,000 payments/s on eight 8-core machines per bank, and 1.7 times the rate for each doubling. They assume
-AVX-512 IFMA, which none of the 72 available machines had. So the [measured curve](../docs/performance.md#several-machines-per-bank)
+AVX-512 IFMA, which none of the 72 available machines had. So the [measured curve](earlier-figures.md#several-machines-per-bank)
 is that of the portable arithmetic. One and two machines ran a worker on each; four and eight kept one for the validator.
 
 ## What limits each size
@@ -108,7 +108,7 @@ of the workers' time, in a flat profile. After a freeze, each waiting wallet als
 
 A payment costs each bank about 155 us at these rates, and the generator 150. So 32 cores allow about 26,000/s, somewhat more as fixed costs spread, and **45,000/s is missed**.
 
-On a quiet machine, the same code then [carried 30,000/s](../docs/performance.md#overload) at 123 us per bank and 77 in the generator, which allows 34,000/s.
+On a quiet machine, the same code then [carried 30,000/s](earlier-figures.md#overload) at 123 us per bank and 77 in the generator, which allows 34,000/s.
 
 ## Not measured
 

@@ -1,7 +1,7 @@
 # Runs on separate machines
 
 These figures are of earlier builds. Repeating them takes over 100 core-hours, which were not available, so they are not
-part of the [performance page](../docs/performance.md). The first two sections are of `2028915`. Admission, the seal interval,
+part of the [performance page](earlier-figures.md). The first two sections are of `2028915`. Admission, the seal interval,
 the view timeout, the wallet's sync and some key commands have changed since. The scripts of the set-up pass are not in the
 repository.
 

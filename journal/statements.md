@@ -55,7 +55,7 @@ These figures are of a build at optimization level 1 on an AMD EPYC (Zen 5, with
 | Its bundle, with 115,981 rows and the bad shares | 104 MB, verified and compared with the model in 16 s |
 | The balances of 2,700 accounts over 24 months | 72 s, so about 12 minutes for 27,000. Each tracer computes and looks up 4.1 million tags, nearly all of unused subaccounts. |
 
-A release build of `6cebbaa4` on 32 Zen 3 cores [meets the target](../docs/performance.md#statements-holds-and-deposits). It verified the bundle in 4.8 and 5.1 s, and the 2,700 balances took 35 s in one run.
+A release build of `6cebbaa4` on 32 Zen 3 cores [meets the target](earlier-figures.md#statements-holds-and-deposits). It verified the bundle in 4.8 and 5.1 s, and the 2,700 balances took 35 s in one run.
 
 The first case flatters the archive. Its ledger has no other traffic, so neighbouring entries share a request, and all banks share one cache. On a busy ledger each operation and each
 incoming payment needs its own requests, and a bank's console and custodian both make them. A reveal of 50,000 such entries took 18.7 s, so a statement with twice as many entries, read twice,

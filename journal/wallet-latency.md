@@ -37,7 +37,7 @@ about 300 ms of the median's target for the processor and the disks. A hung rela
 | Submit before the notice is stored | None, since the proof covers it | Rejected |
 | A bank delivers the receipt | R | Rejected. The bank would learn the payee's mailbox |
 
-[Performance](../docs/performance.md#wallet) has the times on an idle machine, which meet the targets for a payment.
+[Performance](../docs/performance.md#a-whole-payment-at-a-till) has the times on an idle machine, which meet the targets for a payment.
 
 ## A sync that finds five payments
 

@@ -2,7 +2,7 @@
 
 This entry is about the wallet of the first circuit, which is deleted. [The wallet's driver](wallet-driver.md) describes its successor.
 
-**Problem.** [Wallet sessions](wallet-sessions.md) missed most targets, and had no profile. [Performance](../docs/performance.md#wallet) has the current figures. Unless noted, those here
+**Problem.** [Wallet sessions](wallet-sessions.md) missed most targets, and had no profile. [Performance](../docs/performance.md#a-whole-payment-at-a-till) has the current figures. Unless noted, those here
 are single runs of the development profile on 32 cores with IFMA, at a load average of 100 to 250, so only their ratios mean much.
 
 ## The shop

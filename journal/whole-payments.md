@@ -113,7 +113,7 @@ With a load average of 250, nine orders for 810,000 accounts then stopped paymen
 
 ## On an idle machine
 
-[Performance](../docs/performance.md#whole-payments-under-load) has the latest runs. Three earlier ones, on 32 Zen 3 cores, are from before the limit of requests in flight and the single host for later contexts. Only 500/s ended within the four minutes
+[Performance](../docs/performance.md#whole-payments-at-scale) has the latest runs. Three earlier ones, on 32 Zen 3 cores, are from before the limit of requests in flight and the single host for later contexts. Only 500/s ended within the four minutes
 that each run was given. The run at 1,000/s had finished its load and was reading all mailboxes, and the one at 1,500/s was still in its workload.
 
 At 500/s the machine was already 80% busy. CPU time for each payment, in ms: generator 21.9, workers 14.4, validators 7.2, hosts 3.8, relays 3.2, consoles and custodians 0.6. The target allows 10.7 in all.
