@@ -58,6 +58,8 @@ pub(crate) struct Notices {
     poll: Poll,
     /// No lookup starts before this time, which the first step with a notice chooses.
     start_time_ms: Option<u64>,
+    /// The time to which a sync has advanced the lookups. It waits for them even if `max_delay_ms` falls meanwhile.
+    advanced_time_ms: u64,
 }
 
 fn get_key(commitment: NoteCommitment) -> [u8; 32] {
@@ -75,7 +77,7 @@ impl Notices {
 
     /// Returns whether a lookup is due at `time_ms`, apart from the delay that hides it.
     pub fn has_due_lookup(&self, time_ms: u64, max_delay_ms: u32) -> bool {
-        let horizon_ms = time_ms + LOOKUP_INTERVAL_MS + u64::from(max_delay_ms);
+        let horizon_ms = (time_ms + LOOKUP_INTERVAL_MS + u64::from(max_delay_ms)).max(self.advanced_time_ms);
         self.by_due_time.first().is_some_and(|&(due_time_ms, _)| due_time_ms <= horizon_ms)
     }
 
@@ -105,6 +107,7 @@ impl Notices {
         let due_time_ms = step.time_ms + step.generate_number(max_delay_ms);
         self.notices.values_mut().for_each(|notice| notice.due_time_ms = notice.due_time_ms.min(due_time_ms));
         self.by_due_time = self.notices.iter().map(|(&key, notice)| (notice.due_time_ms, key)).collect();
+        self.advanced_time_ms = due_time_ms;
         self.running.clear();
     }
 

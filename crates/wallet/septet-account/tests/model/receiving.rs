@@ -93,6 +93,21 @@ fn finds_a_noticed_payment_in_any_sync_after_its_commit() {
 }
 
 #[test]
+fn waits_for_a_delayed_lookup_after_the_ledger_has_become_quiet() {
+    let mut world = create_world(Settings { max_delay_ms: 14_000, ..Settings::default() }, 100);
+    lose_submission(&mut world);
+    world.replace_disk(PAYER, Default::default());
+    world.read_mailbox(PAYEE);
+    let (body, proof) = world.replays.pop().unwrap();
+    world.ledger.submit_operation(&body, &proof);
+    world.wallets[PAYEE].inputs.push(Input::CheckNotices);
+    world.run_steps();
+    world.wallets[PAYEE].account.as_mut().unwrap().set_max_delay(0);
+    world.run_until(|world| !world.get_account(PAYEE).has_due_reads());
+    assert_eq!(world.get_balance(PAYEE).total, 30);
+}
+
+#[test]
 fn follows_a_notice_until_its_anchor_expires() {
     let mut world = create_world(Settings::default(), 100);
     lose_submission(&mut world);
