@@ -53,3 +53,13 @@ Read, and left unchanged:
 - **`takes_a_new_anchor_after_a_read_of_paths`** would fail if the wallet stalled for 4.5 s between two contexts before its read, because the ledger would then count as quiet.
 
 `reads_mail_while_a_suspended_poll_looks_up_a_receipt` hung in our runs of a commit that precedes `9a507de3`, which makes its wallet learn the new committee first.
+
+## A sync that missed a noticed payment
+
+`credits_a_payment_without_a_receipt_in_each_sync_that_follows_its_commit` failed once, with a balance of 0.00 instead of 5.00, at a load average of about 400. Repetitions at a lower load all passed, so **its cause is not confirmed**.
+Reading found two ways to that result:
+
+- The test assumed that a host has the notice. But a payer submits anyway after six hedge delays, and the test then kills it. The test now repeats its set-up until a host has acknowledged the notice, and it requires a certificate where
+  it had also accepted a rejection. Its assertions on the balance are unchanged. This is the likely cause.
+- A sync delays its lookup by up to `max_delay_ms`, and waited only for lookups within the *current* maximum. If the wallet found the ledger quiet in between, the sync ended without the payment. That test's ledger is always quiet, but a
+  small real one is not. `waits_for_a_delayed_lookup_after_the_ledger_has_become_quiet` failed, and the core now remembers the time that the sync has chosen.

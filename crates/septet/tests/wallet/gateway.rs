@@ -73,6 +73,7 @@ pub struct HostRequest {
     pub path: String,
     pub body: Bytes,
     pub response_size: usize,
+    pub has_succeeded: bool,
 }
 
 pub enum HostBehavior {
@@ -162,7 +163,8 @@ impl Gateways {
     pub fn create_host_router(self: &Arc<Self>, host_name: String, host_url: String) -> Router {
         let gateways = self.clone();
         Router::new().fallback(async move |uri: Uri, headers: HeaderMap, body: Bytes| {
-            let request = HostRequest { host_name, path: uri.path().to_owned(), body, response_size: 0 };
+            let request =
+                HostRequest { host_name, path: uri.path().to_owned(), body, response_size: 0, has_succeeded: false };
             let behavior = gateways.host_policy.lock()(&request);
             let forward = async {
                 let request = gateways.client.post(format!("{host_url}{}", request.path)).body(request.body.clone());
@@ -180,7 +182,8 @@ impl Gateways {
                 HostBehavior::Respond(body) => (StatusCode::OK, body.into()),
                 HostBehavior::DropRequest => std::future::pending().await,
             };
-            gateways.host_requests.lock().push(HostRequest { response_size: body.len(), ..request.clone() });
+            let (response_size, has_succeeded) = (body.len(), status.is_success());
+            gateways.host_requests.lock().push(HostRequest { response_size, has_succeeded, ..request.clone() });
             (status, body)
         })
     }

@@ -8,6 +8,7 @@ use septet_account::RequestTag;
 use septet_api::{ApiClient, ErrorCode};
 use septet_crypto::{AccountId, Address};
 use septet_ledger::ProvenOperation;
+use septet_mailbox::{HostRequest as _, WriteMessage};
 use septet_wallet::{Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest};
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
@@ -181,11 +182,20 @@ async fn pays_no_row_twice_beside_a_delayed_payment() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn credits_a_payment_without_a_receipt_in_each_sync_that_follows_its_commit() {
     let network = Network::start().await;
-    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let payee = User::create(&network, 0).await;
     let arguments = ["pay", &payee.get_address().to_string(), "--amount", "5"];
-    let payment = payer.intercept_payment(&arguments, 0).await.unwrap();
+    // A payer submits without its notice if no host stores it in time.
+    let payment = retry_until_ok(async || {
+        let payer = User::create(&network, 10_000).await;
+        payer.gateways.take_host_requests();
+        let payment = payer.intercept_payment(&arguments, 0).await.unwrap();
+        let requests = payer.gateways.take_host_requests();
+        let has_notice = requests.iter().any(|request| request.path == WriteMessage::PATH && request.has_succeeded);
+        has_notice.then_some(payment).ok_or("no host has stored the notice")
+    })
+    .await;
     assert_eq!(payee.sync_balance().await, "0.00");
-    deliver_payment(network.clients[0].clone(), payment).await;
+    retry_until_ok(async || network.clients[0].submit_operation(&payment, Duration::ZERO).await).await;
     network.wait_for_anchor().await;
     assert_eq!(payee.sync_balance().await, "5.00");
 }
