@@ -15,16 +15,18 @@ A comes first. Each starts at its smallest size, and grows only while its answer
 ## Answers
 
 - **A. No.** With four machines per bank, all payments at 3,000/s were paid through the faults. But settlement had a p99 of 406 to 1,482 ms. One run also showed a bug of the sync, whose fix the next run confirmed.
-  With one machine per bank, the rate itself was missed. 8,000/s and 20,000/s were therefore not run.
+  With one machine per bank, the rate itself was missed.
+- **A, at 8,000/s: no.** [99 machines](#run-4) certified 5,659 operations/s before the faults and 1,982/s during them. Of 960,109 payments, 10,440 failed and 726,372 were late, which violates P6. No other rule was violated.
+  The likely limit is the wallets' reads at the banks, which multiply under overload, on machines with high steal time. 20,000/s was not run.
 - **B. No.** Capacity was 30,000, 40,000, 55,000 and 50,000/s for one, two, four and eight machines per bank. The best goodput of a step was 90,901/s, with four.
 
 ## Method
 
-Each figure is of a single run. Except in run 3, the servers are release builds of `c48464dd`, and `septet-bench` also has the change of `5d392251`. The state is full size: 25 million wallets and 1.1 billion nullifiers, or 18.6 GB at each validator.
+Each figure is of a single run. Except in runs 3 and 4, the servers are release builds of `c48464dd`, and `septet-bench` also has the change of `5d392251`. The state is full size: 25 million wallets and 1.1 billion nullifiers, or 18.6 GB at each validator.
 Proofs are simulated, except those of three wallets. Round trips between banks, and from a bank to any other machine, took 30 to 33 ms, as did those between wallets, relays and hosts. Inside a bank they took 3 ms.
 
-The machines were shared virtual machines with 8 AMD EPYC cores, AVX-512 IFMA and 32 GB. Their network tunnels use the same cores. **Steal time was high**, up to 64% of a machine during a phase in A and 69% in B, so the
-tails say as much about these machines as about Septet. CPU times are those of the processes, from `/proc`, and exclude the tunnels. All runs together took 205 core-hours.
+The machines were shared virtual machines with 8 AMD EPYC cores, AVX-512 IFMA and 32 GB. Their network tunnels use the same cores. **Steal time was high**, up to 65% of a machine during a phase in A and 69% in B, so the
+tails say as much about these machines as about Septet. CPU times are those of the processes, from `/proc`, and exclude the tunnels. All runs together took 395 core-hours.
 
 For A, the workload is `whole-payments.toml` at full size with `--network` and `--wallet-round-trip-ms 0`. Its faults came from outside, at the same times: from 31 s to 91 s, bank 2 and relay 1 were killed, and bank 3 and host 2 paused.
 Every run with a report also went through `septet-bench check` with its fault log.
@@ -120,6 +122,53 @@ The size follows from run 3's CPU times during the faults, on Zen 4. It is 99 ma
 | Relays | 3.7 | 29 | 12 | Eleven remain, each with at most the 1.4 Gbit/s that a relay carried in run 2 |
 | Hosts | 3.9 | 31 | 9 | Eight remain, about 58% busy as in run 3. Their load is uneven |
 | Generators | 18.9 | 151 | 29 | About 75% busy, with their tunnels |
+
+### Run 4
+
+All programs are release builds of `346092d6`, on those 99 machines, all Zen 4. Proofs were simulated with a delay of 185 ms, except 21 real ones. The set-up took 202 s, and the whole run 190 core-hours.
+**The rate did not hold, even before the faults.** The backlog took until second 353, for 120 s of load.
+
+| Phase | Operations per s | Settlement p50, ms | p99, ms | Operations without a certificate | CPU time for each certified operation: wallets; workers; validators; hosts; relays, ms |
+|---|--:|--:|--:|--:|--:|
+| Without a fault | **5,659** | 555 | **3,619** | 2 of 177,408 | 20; 13; 2.7; 4.9; 4.7 |
+| With the faults and orders | **1,982** | 2,831 | **Infinite** | 70,025 of 185,231 | 51; 34; 7.3; 9.0; 13 |
+| Recovery | **2,731** | 1,183 | **7,301** | 1,138 of 650,577 | 39; 31; 5.9; 8.2; 9.6 |
+
+The last row's latencies and counts include the backlog. Nearly all operations without a certificate were refused with `stale_freeze_root`, after which a wallet proves again. From a payment's scheduled start, `pay` was called after 49 s
+and the shop said "paid" after 74 s at p50, and 125 s at p99. A sync took 67 s at p50. 27,996 syncs of persons and 5,049 of shops failed. The longest commit gap was 178 ms, the freeze took 300 ms, and the reveal 610 ms. No server exited.
+
+**The history check failed, with two violations of P6:** 10,440 of `failed_payment`, and 726,372 of `late_payment`, which means over 19 s. 949,669 of 960,109 payments were paid. It found no wrong balance, undelivered payment or other violation.
+The run's own report, which has no fault log, shows no violation.
+
+| During the first two phases | Median machine's idle time | Least idle machine | Highest steal time |
+|---|--:|--:|--:|
+| Validators | 35 to 44% | 29% | 31% |
+| Workers | 41 to 57% | 15% | 63% |
+| Relays | 18 to 42% | 14% | 58% |
+| Hosts | 36 to 58% | 26% | 28% |
+| Generators | 33 to 47% | 3% | 56% |
+
+Those are of the machines that had no fault, in seven intervals of 5 to 30 s.
+
+### What limits it
+
+One run cannot separate the causes. We saw three effects, in this order:
+
+1. **The wallets were behind from the start.** Samples of seconds 3 to 12 show 6,100 to 7,300 submitted operations per s. The generators and relays with the most steal time had little idle time. A relay also took 0.27 ms of CPU time
+   for a request, against 0.15 ms in run 3, so the sizing was too optimistic. All relays together answered about 110,000 requests/s at best, where run 3's 24 per payment would need 190,000.
+2. **Reads at the banks multiplied**, from 4.1 per payment in run 3 to 11.0, while goodput fell to about 5,000/s by second 27. The workers' misses in the cache of operation pages rose to 3,200/s by then, and to 3,900/s with the faults,
+   against 190/s in run 3. Each miss is a query to the bank's one validator. A validator's traffic rose from 0.25 to 1.9 Gbit/s, and stayed between 1.6 and 1.9, although a third of its processor time was idle. Bank 1's sent 82 GB in answers, against 5.7 GB in run 3.
+3. **The freeze at second 45 nearly stopped payments.** Goodput was under 400/s from second 47 to 62, and under 1,100/s until second 75, while the workers refused up to 15,000 submissions/s with `stale_freeze_root`.
+   In run 3, 2,841 operations got that refusal, and here 70,164. The proofs that waited in any queue were probably all stale, and hosts answered half as many requests as before. We did not find why it lasted so long.
+
+The second effect probably sustains the overload. The cache has 320 pages, and its comment says that only restores read them. But `find_states` reads that table whenever a wallet's scan finds a spent state that the wallet has not yet applied,
+as it would if its own certificate is late. Slow payments would then cause the most expensive reads, and further workers would not help, because each has its own cache and all ask one validator. That loop is inferred from the code and the counters.
+
+The first things to try, which one overloaded machine can test, are:
+
+- A wallet settles its own pending operation by its certificate, without a read of that table.
+- The cache of operation pages grows with the worker's configured cache size.
+- A trace of one wallet through a freeze under overload, to find what keeps its freeze root stale.
 
 ## Settlement from one to eight machines per bank
 
