@@ -71,6 +71,10 @@ class EpisodeRunner:
     def wait_for_recovery(self) -> bool:
         banks = [bank for bank in BANKS if bank not in self.injector.excluded_banks]
         is_ready = self.cluster.wait_until_ready(banks)
+        # The probe needs the officers' tokens, which a restore has ended.
+        for console in self.injector.restored_consoles:
+            self.injector.provision_officers(console)
+        self.injector.restored_consoles = []
         return is_ready and (
             self.probe_banks(banks)
             if self.injector.excluded_banks or time.time() > self.end_time - 20
@@ -229,9 +233,6 @@ class EpisodeRunner:
             self.injector.crash_repeatedly(self.injector.choose_processes(banks[0]))
         if not (is_ready := self.wait_for_recovery()):
             self.cluster.hold_for_inspection()
-        for console in self.injector.restored_consoles:
-            self.injector.provision_officers(console)
-        self.injector.restored_consoles = []
         self.recorder.write_event("episode", start=start, kind=kind, banks=banks)
         return is_ready
 
