@@ -119,3 +119,31 @@ Five batches of deposits ran at 1,367, 955, 934, 681 and 720 per second, with 13
 
 The cryptography benchmarks had one thread and no steal time. Our timeout of 100 s ended those of the prover and of the shares before their last comparisons.
 The benchmarks of the console, the store and statements, and `dropped-payments`, were not run again.
+
+## The last runs
+
+These are of `346092d6`, on an idle Zen 3 machine without steal time. The programs were built apart from the tests. No workload had a violation or a missed deadline.
+
+| `main-job` at full size | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| p50 by phase, ms | 170, 180, 286 | 180, 182, 265 | 173, 179, 253 |
+| p99 by phase, ms | 306, 297, 519 | 359, 456, 494 | 338, 289, 417 |
+| Longest commit gap, ms | 288 | 391 | 319 |
+| Freeze, ms; reveal, s | 167; 6.6 | 162; 7.9 | 169; 6.2 |
+| All workers; all validators, us per payment | 1,695; 771 | 1,719; 749 | 1,666; 735 |
+
+The cores were about 20%, 40% and 10% idle in the three phases. The other rows are single runs.
+
+| Measurement | Settings | Before | Now |
+|---|---|--:|--:|
+| A refund at 40 sales/s: p50, slowest | `SEPTET_SHOP_SECONDS=60 SEPTET_SHOP_RATE=40 SEPTET_SHOP_REAL_PAYMENTS=0` | 5.3, 9.8 s | **5.0, 10.1 s** |
+| The same at 100 sales/s | `SEPTET_SHOP_SECONDS=40 SEPTET_SHOP_REAL_PAYMENTS=0` | 9.4, 17.6 s | **10.9, 20.2 s** |
+| A payroll | `SEPTET_ROW_COUNT=1000 SEPTET_KILL_SECONDS=25` | 180 s | 160 s |
+| The slowest sync of `measure-latency`: without faults; with them | Its defaults | 0.55; 1.19 s | 0.72; **3.8 s** |
+| Its traffic at p50 | | At most 151; 110 kB | **200; 158 kB** |
+| `whole-payments`, from `pay` to the payee's report: p50, p99 | As above | 0.7, 2.2 s | 0.7, 4.8 s |
+| Its syncs after a modeled absence: p50, slowest | | 1.3, 5.8 s | **1.2, 5.3 s** |
+
+**The [change to refunds](wallet-throughput.md#a-refund) gained nothing here**, although its model predicted 0.7 s. That model omits the processor time that sweeps take from an account proof. We did not find the cause.
+
+The slower sync with faults is probably the price of [waiting for a slow host](mailbox-slow-hosts.md). We did not trace it, or the larger traffic. The "before" of both rows is the worst of three runs of `3c0b8585`.

@@ -12,6 +12,8 @@ No idle machine was available for the changes, so **all other figures here are s
 A read takes 60 ms and a submission 400 ms, and the prover completes 20 account proofs or 3.3 sweeps a second. The sweeps' rate is the measured one, and the proofs' rate is calculated from it.
 The model omits saves, and the processor time that sweeps take from an account proof.
 
+**A [later real run](final-measurements.md#the-last-runs) did not confirm the model.** The payroll took 160 s instead of 105, and refunds were no faster than before.
+
 ## A payroll
 
 The first guess was a steady rate of 5.5 rows/s, and so 30 minutes for 10,000 rows. That was wrong. The model took 207 s for the measured payroll, of which only 50 s were the steady part:
