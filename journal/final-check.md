@@ -172,3 +172,26 @@ and a listener does so for both hosts. And one failed read discards all results 
 | A batch that a hold has stopped | Sound if a row is unpaid. Under a hold above the balance, it also accepted `partly_paid` for a batch with all rows paid | One row must be unpaid |
 
 The record of run 2 still passes these rules. That of the last run had been deleted. The first refusal of a refund as too large is still not judged, as before these changes.
+
+## The check after the last fixes
+
+This is the release build of `f2bdd40b` on the same Xeon, beside simulation seeds at idle priority.
+
+```sh
+./run_history_check.py run --seed 45 --rate 3000 --duration-s 180 --retention-s 20 --segment-size 4194304 --shard-machine-counts 2 0 3 0 --fault-durations-s 0.3 1 2 4 6 \
+    --episodes minority minority destructive destructive majority split kill_all byzantine kill_workers lose_disks interrupt_change power_loss power_loss archive_outage corruption clock_errors
+```
+
+The first attempt was stopped unchecked, for an error of the tool. Its last episode restored a console, which ends all tokens, and the final probe ran before the tool had given the officers new ones. It now does that first.
+
+The second attempt had the same seed and options. **None of the 112 rules was violated**, and all 64 seeded violations were detected.
+
+| | |
+|---|---|
+| Ledger | 540,114 entries in 6,032 blocks, and two changes of the committee |
+| Real clients | 145 requests, 19 payments to addresses, 40 withdrawals, 17 refunds and 157 deposits |
+| Committed orders | 10 holds, 7 lifts, 2 seizures, 4 balance orders, 10 statements, 10 freezes, 10 unfreezes, 18 reveals and 2 identifications |
+| Banks' faults | Kills, pauses, three power losses, partitions, wrong clocks, slow disks, a full disk, a corrupt file, failing archives and a restored console |
+| Other faults | 20 of shard machines, 10 changes of their lists, and 21 of relays and hosts, among them erased data and corrupt responses |
+
+That seed drew no Byzantine bank, no erased bank and no restart of all banks. The first two were checked only at 20 payments/s and before the last fixes, and the third by no run of this tool. The observer and the upgrade check were not repeated.
