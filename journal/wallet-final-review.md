@@ -63,3 +63,9 @@ Reading found two ways to that result:
   it had also accepted a rejection. Its assertions on the balance are unchanged. This is the likely cause.
 - A sync delays its lookup by up to `max_delay_ms`, and waited only for lookups within the *current* maximum. If the wallet found the ledger quiet in between, the sync ended without the payment. That test's ledger is always quiet, but a
   small real one is not. `waits_for_a_delayed_lookup_after_the_ledger_has_become_quiet` failed, and the core now remembers the time that the sync has chosen.
+
+## A test that killed a command too early
+
+`keeps_the_id_of_a_request_that_is_pending` failed once, with two payments instead of one. It kills one command at its first submission, and then a second one, which gives the pending payment an id. A payment goes to three
+banks at once, so by our reading a late submission of the first command made the test kill the second before that had saved the id. The wallet cannot do this itself: its core submits nothing before its first input, which is the
+call with the id, and it saves that step first. The test now ends the second command only after it has tried all seven banks, which a killed command cannot do. Its assertion is unchanged.

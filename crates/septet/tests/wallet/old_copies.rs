@@ -6,14 +6,14 @@ use crate::network::{HOME_BANK, Network};
 use crate::user::{User, get_text};
 use septet_account::RequestTag;
 use septet_api::{ApiClient, ErrorCode};
-use septet_crypto::{AccountId, Address};
+use septet_crypto::{AccountId, Address, BANK_COUNT};
 use septet_ledger::ProvenOperation;
 use septet_mailbox::{HostRequest as _, WriteMessage};
 use septet_wallet::{Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest};
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 /// The files of a wallet's directory.
 pub struct Backup(Vec<(PathBuf, Vec<u8>)>);
@@ -377,7 +377,21 @@ async fn keeps_the_id_of_a_request_that_is_pending() {
     let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
     let request = payee.create_request("120", "").await;
     payer.intercept_payment(&["pay", &request], 0).await.unwrap();
-    payer.intercept_payment(&["pay", &request, "--id", "first"], 0).await.unwrap();
+    // The killed command's other submissions may still arrive, but only a running command goes on to try every bank.
+    let (sender, mut submitted_banks) = watch::channel(BTreeSet::new());
+    payer.gateways.set_policy(move |exchange| {
+        if !exchange.is_submission() {
+            return Behavior::Forward;
+        }
+        sender.send_modify(|banks| _ = banks.insert(exchange.bank));
+        Behavior::Reject(ErrorCode::Unavailable)
+    });
+    let arguments = ["pay", &request, "--id", "first"];
+    tokio::select! {
+        result = submitted_banks.wait_for(|banks| banks.len() == BANK_COUNT) => drop(result.unwrap()),
+        result = payer.try_command(&arguments) => panic!("the command ended before it tried every bank: {result:?}"),
+    }
+    payer.gateways.set_policy(|_| Behavior::Forward);
     let result = payer.run_command(&["pay", &payee.create_request("120", "").await, "--id", "first"]).await;
     assert_eq!(result["balance"]["available"], "380.00");
 }
