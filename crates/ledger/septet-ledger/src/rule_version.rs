@@ -19,8 +19,10 @@ impl RuleVersion {
     pub const V3: Self = Self(3);
     /// The rules that `docs/protocol/execution.md` marks with "from version 4".
     pub const V4: Self = Self(4);
+    /// The rules that `docs/protocol/execution.md` marks with "from version 5".
+    pub const V5: Self = Self(5);
     /// The highest version that this software executes.
-    pub const LATEST: Self = Self::V4;
+    pub const LATEST: Self = Self::V5;
 
     /// The lowest version under which consoles serve, and operators pass resolutions other than an activation.
     ///

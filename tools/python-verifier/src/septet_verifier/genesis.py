@@ -134,7 +134,7 @@ def encode_ceremonies(ceremonies: Any) -> list[bytes]:
 def compute_ledger_id(document: Any) -> bytes:
     version, limits = document["format_version"], document["issuance_limits"]
     banks = [descriptor["bank"] for descriptor in document["banks"]]
-    require(version in (1, 2, 3, 4), f"the genesis has format_version {version!r}, expected 1 to 4")
+    require(version in (1, 2, 3, 4, 5), f"the genesis has format_version {version!r}, expected 1 to 5")
     require(len(limits) == len(BANKS), f"the genesis has {len(limits)} issuance_limits, expected {len(BANKS)}")
     require(banks == list(BANKS), f"the genesis has banks {banks}, expected {list(BANKS)}")
     return compute_hash(
