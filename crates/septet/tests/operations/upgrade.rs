@@ -1,9 +1,11 @@
 //! The data of a release, which `tests/release-data/create` archived after all seven banks crashed.
 
+mod fourth_release;
 mod open_work;
 mod wallets;
 
 use crate::create_command;
+use jiff::{SignedDuration, Timestamp};
 use septet_bench::simulator::PROVING_KEY;
 use septet_config::BankLayout;
 use septet_config::SecretStore;
@@ -32,8 +34,8 @@ const GENESIS: &str = "--genesis devnet/genesis.json";
 struct ReleaseData {
     commit: &'static str,
     directory: TempDir,
-    /// How far the clock of every command and bank is behind the real one.
-    clock_delay: Duration,
+    /// How far the clock of every command and bank is ahead of the real one.
+    clock_offset: SignedDuration,
     _ports: PortReservation,
 }
 
@@ -74,7 +76,13 @@ impl ReleaseData {
         for bank in Devnet::open(&directory.path().join("devnet")).unwrap().banks {
             fs::write(bank.get_proving_key_path(&circuit.proving_key_hash), &bytes).unwrap();
         }
-        Self { commit, directory, clock_delay: Duration::ZERO, _ports: ports }
+        Self { commit, directory, clock_offset: SignedDuration::ZERO, _ports: ports }
+    }
+
+    /// Sets the clock to `downtime` after the archive's last payment.
+    fn set_downtime(&mut self, downtime: SignedDuration) {
+        let payment_time: Timestamp = get_text(&self.read_json("unseen-payment.json"), "time").parse().unwrap();
+        self.clock_offset = (payment_time + downtime).duration_since(Timestamp::now());
     }
 
     fn create_command(&self, arguments: &str) -> Command {
@@ -83,9 +91,9 @@ impl ReleaseData {
             String::from_utf8(output.expect("this test needs the program faketime").stdout).unwrap().trim().to_owned()
         });
         let mut command = create_command(self.directory.path(), arguments);
-        if !self.clock_delay.is_zero() {
+        if !self.clock_offset.is_zero() {
             command.env("LD_PRELOAD", &*FAKETIME_LIBRARY).env("FAKETIME_DONT_FAKE_MONOTONIC", "1");
-            command.env("FAKETIME", format!("-{}", self.clock_delay.as_secs()));
+            command.env("FAKETIME", format!("{:+}", self.clock_offset.as_secs()));
         }
         command
     }
@@ -193,7 +201,7 @@ impl ReleaseData {
     fn check_reveals(&self) {
         let maker = format_credentials(1, "maker");
         let reference = get_text(&self.read_json("unseen-payment.json"), "reference").to_owned();
-        let deadline = jiff::Timestamp::now() - self.clock_delay + Duration::from_secs(86_400);
+        let deadline = Timestamp::now() + self.clock_offset + Duration::from_secs(86_400);
         let proposal = self.run(&format!(
             "order propose reveal {reference} --court Court --case-number reveal-2 --legal-basis Act --document order.txt \
              --deadline {deadline:.0} --recipients 1,2,3 {maker}"

@@ -5,31 +5,30 @@
 use super::*;
 
 const THIRD_RELEASE: &str = "fa8179a";
-const DOWNTIME: Duration = Duration::from_secs(600);
+const DOWNTIME: SignedDuration = SignedDuration::from_secs(600);
 
 pub(super) fn unpack_third_release() -> ReleaseData {
     let mut data = ReleaseData::unpack(THIRD_RELEASE, &["fa8179a-forked-wallets"]);
-    let payment_time: jiff::Timestamp = get_text(&data.read_json("unseen-payment.json"), "time").parse().unwrap();
-    data.clock_delay = jiff::Timestamp::now().duration_since(payment_time + DOWNTIME).try_into().unwrap();
+    data.set_downtime(DOWNTIME);
     data
 }
 
-fn get_order_id(data: &ReleaseData, name: &str) -> String {
+pub(super) fn get_order_id(data: &ReleaseData, name: &str) -> String {
     get_text(&data.read_json("orders.json"), name).to_owned()
 }
 
-fn get_order_status(data: &ReleaseData, bank: u8, name: &str) -> String {
+pub(super) fn get_order_status(data: &ReleaseData, bank: u8, name: &str) -> String {
     let detail = data.run(&format!("order show {} {}", get_order_id(data, name), format_credentials(bank, "maker")));
     get_text(&detail["order"], "status").to_owned()
 }
 
-fn wait_for_commit(data: &ReleaseData, name: &str) {
+pub(super) fn wait_for_commit(data: &ReleaseData, name: &str) {
     let (order_id, maker) = (get_order_id(data, name), format_credentials(1, "maker"));
     data.retry_until_success(&format!("order download {order_id} certificate --output new-{name}.certificate {maker}"));
     data.run(&format!("order verify new-{name}.certificate {GENESIS}"));
 }
 
-fn check_orders(data: &ReleaseData) {
+pub(super) fn check_orders(data: &ReleaseData) {
     for file in ["lifted.certificate", "unfreeze.certificate"] {
         data.run(&format!("order verify {file} {GENESIS}"));
     }
@@ -113,7 +112,7 @@ fn check_transfer_requests(data: &ReleaseData) {
     assert_eq!(data.sync_balance("company"), "72000.00");
 }
 
-async fn check_payroll_and_requests(data: &ReleaseData) {
+pub(super) async fn check_payroll_and_requests(data: &ReleaseData) {
     let repetition =
         data.run("wallet pay --batch payroll.csv --id 2027-01 --receipts payroll-receipts --wallet employer");
     assert_eq!([&repetition["paid_count"], &repetition["already_paid_count"]], [0, 2]);
