@@ -99,9 +99,15 @@ def verify_evidence(page: Page, network: Network, expected_amount: int) -> Any:
 
 def start_order_on_hold(consoles: Consoles, account: str, link_name: str, case_number: str) -> Page:
     page = consoles.open_page(1, "maker", f"/holds?search={account}")
-    click_link(page, link_name)
+    page.get_by_role("link", name=link_name, exact=True).first.click()
     fill_case(page, case_number)
     return page
+
+
+def check_balance(consoles: Consoles, account: str, case_number: str) -> Page:
+    page = start_order_on_hold(consoles, account, "Check the balance", case_number)
+    click_button(page, "Preview")
+    return commit_order(consoles, send_to_checker(page))
 
 
 def test_holds_and_seizes_an_amount(consoles: Consoles, network: Network, accounts: dict[int, str]) -> None:
@@ -118,10 +124,15 @@ def test_holds_and_seizes_an_amount(consoles: Consoles, network: Network, accoun
     fill_form(page, {"Amount": "500,00"})
     click_button(page, "Preview")
     check_page(page, "hold-preview", "500.00\xa0EUR")
-    page = commit_order(consoles, send_to_checker(page))
+    hold_path = send_to_checker(page)
+    page = commit_order(consoles, hold_path)
     check_page(page, "hold-order", "The holds took effect")
     assert verify_evidence(page, network, 50_000)["is_urgent"]
-    click_link(page, "Report for the court")
+    page = consoles.open_page(1, "maker", f"/holds?search={debtor}")
+    expect_text(page, "What it has caught needs a balance order")
+    expect(page.get_by_role("link", name="Seize", exact=True)).to_have_count(0)
+    check_balance(consoles, debtor, "EN-2027-0001")
+    page = consoles.open_page(1, "maker", f"{hold_path}/report")
     check_page(page, "hold-report", "Caught 300.00\xa0EUR")
 
     page = consoles.open_page(1, "maker", f"/holds?search={debtor}")
@@ -140,9 +151,7 @@ def test_holds_and_seizes_an_amount(consoles: Consoles, network: Network, accoun
     click_link(page, "Report for the court")
     check_page(page, "seizure-report", "The money was credited to the court's account")
 
-    page = start_order_on_hold(consoles, debtor, "Check again", "EN-2027-0003")
-    click_button(page, "Preview")
-    page = commit_order(consoles, send_to_checker(page))
+    page = check_balance(consoles, debtor, "EN-2027-0003")
     click_link(page, "Open the holds")
     expect(page.get_by_role("row").last).to_contain_text("Holds 200.00\xa0EURCaught 0.00\xa0EUR")
 
@@ -199,6 +208,8 @@ def test_executes_a_signed_batch(
     report = verify_evidence(page, network, 125_000)
     assert [row["case_number"] for row in report["rows"]] == ["EN-11", "EN-13 <b>"]
 
+    check_balance(consoles, debtor, "EN-11")
+    page = consoles.open_page(1, "maker", order_path)
     click_link(page, "Open the rows")
     check_page(page, "batch-rows", "Caught 550.00\xa0EUR")
     results = csv.DictReader(download_file(page, "CSV").read_text(encoding="utf-8-sig").splitlines())

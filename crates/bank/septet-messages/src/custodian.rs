@@ -54,7 +54,7 @@ impl CustodianResponse {
 /// One step in tracing a group of an order's accounts.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct TraceRequest {
-    /// The statement, hold or balance order.
+    /// The statement or balance order.
     pub order_id: OrderId,
     /// Who will open the shares of balances and escrows.
     pub recipient: ShareRecipient,

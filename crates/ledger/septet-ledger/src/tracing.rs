@@ -44,7 +44,6 @@ impl Order {
             OrderAction::Statement(StatementScope { accounts, .. }) | OrderAction::Balances { accounts } => {
                 Some(accounts.clone())
             }
-            OrderAction::Hold { rows, .. } => Some(rows.iter().map(|row| row.account).collect()),
             _ => None,
         }
     }

@@ -180,6 +180,10 @@ async fn executes_a_batch_once_and_refuses_a_seizure_of_missing_money() {
     check_evidence(consoles, order_id);
     assert!(list_holds(consoles, OfficerRole::Auditor, first).await.iter().map(|hold| hold.caught).eq([None, None]));
     let court_account = consoles.register_customer(3).await;
+    assert_eq!(list_holds(consoles, OfficerRole::Maker, first).await[0].caught, Some(CaughtAmount::Outdated));
+    let inquiry_id =
+        consoles.propose_order(&OrderRequest::new_sample(OrderKind::Balances, "Q-0", [first]), &APPROVERS).await;
+    consoles.wait_for_status(1, inquiry_id, OrderStatus::Committed).await;
     check_false_seizure(consoles, first, first_id, court_account).await;
     check_refused_row(consoles, [(first, first_id), (second, second_id)]).await;
 

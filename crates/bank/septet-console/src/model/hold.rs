@@ -73,13 +73,13 @@ pub enum CaughtAmount {
     Known {
         /// The part of the balance that the hold covers, after seizures and the holds that rank before it.
         amount: Amount,
-        /// The time of the hold or balance order that disclosed the balance. Money that came later does not count.
+        /// The time of the balance order that disclosed the balance. Money that came later does not count.
         time_ms: u64,
     },
     /// This bank is decrypting the balance, which needs five banks' shares.
     Pending,
-    /// A lift, an expiry, a seizure or a change of this bank's operator has followed the last disclosure of the balance. A
-    /// balance order discloses it again.
+    /// No balance order has followed the account's last hold, lift, expiry or seizure, or the last change of this bank's
+    /// operator.
     Outdated,
 }
 

@@ -459,7 +459,22 @@ fn traces_nothing_for_a_period_that_starts_after_the_order() {
 }
 
 #[test]
-fn shows_a_seizure_on_both_sides_and_opens_balances_at_a_hold() {
+fn releases_no_share_for_a_hold() {
+    run_test(async |network| {
+        let mut model = start_model(network, 1, 9).await;
+        model.commit_step(&network.ledger.get_state(), Step { notes: vec![0], ..Step::default() });
+        network.wait_for_shares(1..=7, 0).await;
+        let rows = vec![septet_fixtures::create_hold_row(model.account_ids[0], 500)];
+        let (order_id, _) = commit_action(network, OrderAction::Hold { is_urgent: true, rows });
+        let (recipient, step) = (ShareRecipient::CallingBank, TraceStep::GetShares(TraceChunkId::Tracing(Month(0))));
+        let request = TraceRequest { order_id, recipient, epoch: KeyEpoch(0), group_index: 0, step };
+        let response = network.call_custodian(1, 4, CustodianRequest::Trace(request)).await;
+        assert_eq!(response.into_chunk().err(), Some(ShareRefusal::OrderNotCommitted));
+    });
+}
+
+#[test]
+fn shows_a_seizure_on_both_sides_and_opens_balances_at_their_order() {
     run_test(async |network| {
         let mut model = start_model(network, 2, 5).await;
         let [debtor, court] = model.account_ids.clone().try_into().unwrap();
@@ -467,9 +482,10 @@ fn shows_a_seizure_on_both_sides_and_opens_balances_at_a_hold() {
         commit_step(&mut model, Step { notes: vec![0], ..Step::default() });
         let (account, case_hash) = (debtor, Digest::default());
         let row = HoldRow { account, amount: Amount(500), priority: 0, expiry_ms: None, case_hash };
-        let (order_id, cutoff) = commit_action(network, OrderAction::Hold { is_urgent: true, rows: vec![row] });
-        let inquiry = network.ledger.run_query(GetInquiryId(cutoff)).unwrap();
+        let (order_id, _) = commit_action(network, OrderAction::Hold { is_urgent: true, rows: vec![row] });
         let hold_id = HoldId { order_id, row_index: 0 };
+        let (order_id, sequence) = commit_action(network, OrderAction::Balances { accounts: [debtor].into() });
+        let inquiry = network.ledger.run_query(GetInquiryId(sequence)).unwrap();
         let version = network.ledger.run_query(FindHolds(vec![debtor])).accounts[0].as_ref().unwrap().version;
         // The second order has a stale version, so its row is refused.
         let [(_, sequence), _] = [300, 100].map(|amount| {

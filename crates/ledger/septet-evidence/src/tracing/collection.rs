@@ -137,7 +137,7 @@ impl<L: LedgerSource> Collector<L> {
         Ok(SealedStatement { bundle, responses })
     }
 
-    /// Returns the balances that `accounts` had at the hold or balance order `order_id`, which must name them.
+    /// Returns the balances that `accounts` had at the balance order `order_id`, which must name them.
     ///
     /// This bank traces on its own ledger and verifies every share, so no other bank can change the result. It retries
     /// like [`Self::collect_statement`].

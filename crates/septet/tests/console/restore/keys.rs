@@ -198,6 +198,9 @@ async fn asks_a_successor_for_a_new_balance_order_before_a_seizure() {
     let request = OrderRequest::new_sample(OrderKind::Hold, "H-1", ["account;amount".into(), format!("{account};5")]);
     let hold_id = HoldId { order_id: consoles.propose_order(&request, &APPROVERS).await, row_index: 0 };
     consoles.wait_for_status(2, hold_id.order_id, OrderStatus::Committed).await;
+    let request = OrderRequest::new_sample(OrderKind::Balances, "Q-0", [account]);
+    let inquiry_id = consoles.propose_order(&request, &APPROVERS).await;
+    consoles.wait_for_status(2, inquiry_id, OrderStatus::Committed).await;
     replace_operator(&mut consoles).await;
     let maker = ConsoleClient::for_test_officer(&consoles.devnet.banks[0].path, OfficerRole::Maker).unwrap();
     let find_caught_amount = async |client: &ConsoleClient| {
@@ -214,7 +217,7 @@ async fn asks_a_successor_for_a_new_balance_order_before_a_seizure() {
     let request = OrderRequest::new_sample(OrderKind::Seize, "S-1", rows);
     let order_id = consoles.propose_order(&OrderRequest { court_account: Some(court_account), ..request }, &[2]).await;
     maker.wait_for_order(order_id, TIMEOUT, |_| true).await.unwrap();
-    maker.wait_for_order(hold_id.order_id, TIMEOUT, |detail| detail.order.committed_ms.is_some()).await.unwrap();
+    maker.wait_for_order(inquiry_id, TIMEOUT, |detail| detail.order.committed_ms.is_some()).await.unwrap();
     assert_eq!(find_caught_amount(&maker).await, Some(CaughtAmount::Outdated));
     let error = maker.approve_order(order_id).await.unwrap_err();
     assert!(error.code == ErrorCode::InvalidTargets && error.message.contains("enter a balance order"), "{error}");

@@ -82,8 +82,8 @@ impl Holds {
         let (caught, version) = state.ok_or("the hold is not an active hold on this account")?;
         let CaughtAmount::Known { amount: caught_amount, .. } = caught else {
             return Err(
-                "a lift, an expiry or a seizure has changed the account since its balance was disclosed, or a \
-                 successor has taken this bank over since; enter a balance order first"
+                "no order has disclosed the balance to this bank's operator since the account's last hold, lift, \
+                 expiry or seizure; enter a balance order first"
                     .into(),
             );
         };

@@ -1,7 +1,7 @@
 //! Finds what holds have caught, from balances that this bank decrypts and verifies itself.
 //!
-//! A committed hold or balance order discloses the balances of its accounts at its own entry. The console decrypts one
-//! only when an officer or a seizure needs it.
+//! A committed balance order discloses the balances of its accounts at its own entry. The console decrypts one only
+//! when an officer or a seizure needs it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -39,7 +39,7 @@ pub(crate) fn insert_inquiry(
     order: &Order,
     entry: &LedgerEntry,
 ) -> Result<()> {
-    if matches!(order.get_kind(), OrderKind::Hold | OrderKind::Balances) {
+    if order.get_kind() == OrderKind::Balances {
         let sql = "REPLACE INTO balance_inquiries (account_id, sequence, order_id, time_ms) VALUES (?, ?, ?, ?)";
         let (mut insert, order_id) = (connection.prepare_cached(sql)?, order_id.to_string());
         for account in order.list_traced_accounts().unwrap_or_default() {
@@ -110,7 +110,9 @@ impl HeldAccount {
     }
 
     fn read_inquiry(&mut self, connection: &Connection, directory: &BankDirectory, account: &AccountId) -> Result<()> {
-        let sql = "SELECT * FROM balance_inquiries WHERE account_id = ? AND sequence >= ? AND sequence < ?
+        // Release 0.4.0 has also recorded holds, for which custodians release no shares.
+        let sql = "SELECT * FROM balance_inquiries AS inquiry WHERE account_id = ? AND sequence >= ? AND sequence < ?
+                       AND (balance NOTNULL OR (SELECT kind FROM orders WHERE order_id = inquiry.order_id) = 'balances')
                    ORDER BY sequence DESC LIMIT 1";
         let values = (encode(account), self.holds.version_sequence.0, self.entry_count);
         let inquiry = connection.prepare_cached(sql)?.query_one(values, |row| {
@@ -197,7 +199,7 @@ impl Holds {
         Ok(())
     }
 
-    /// The job that decrypts the requested balances of the hold or balance order `order_id`.
+    /// The job that decrypts the requested balances of the balance order `order_id`.
     pub(super) async fn collect_balances(&self, order_id: OrderId) -> Result<()> {
         let sql = "SELECT account_id FROM balance_inquiries WHERE order_id = ? AND is_requested";
         let mut accounts: Vec<AccountId> = self.storage.records.read(|connection| {

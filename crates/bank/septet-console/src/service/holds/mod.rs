@@ -45,7 +45,7 @@ pub(crate) struct Holds {
     /// The rows of the orders that were read last, newest first.
     cached_rows: Mutex<VecDeque<(OrderId, Arc<StoredRows>)>>,
     balances_stored: Notify,
-    /// One job for each hold or balance order. A request starts it again after a restart.
+    /// One job for each balance order. A request starts it again after a restart.
     balance_jobs: JobQueue<Self, OrderId>,
     seizure_jobs: JobQueue<Self, OrderId>,
 }

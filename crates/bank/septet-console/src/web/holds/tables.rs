@@ -48,13 +48,13 @@ fn render_state(session: &Session, hold: &HoldState) -> Markup {
                 small { "as of " (format_time(time_ms)) }
             }
             Some(CaughtAmount::Pending) => small { "The balance is being decrypted." },
-            Some(CaughtAmount::Outdated) => small { "What it has caught needs a new balance order." },
+            Some(CaughtAmount::Outdated) => small { "What it has caught needs a balance order." },
             None => {}
         }
         @if session.officer.has_permission(Permission::EnterOrders) { small.row-actions {
-            a href=(format_path(OrderKind::Seize)) { "Seize" }
+            @if hold.caught != Some(CaughtAmount::Outdated) { a href=(format_path(OrderKind::Seize)) { "Seize" } }
             a href=(format_path(OrderKind::LiftHold)) { "Lift" }
-            a href=(format_path(OrderKind::Balances)) { "Check again" }
+            a href=(format_path(OrderKind::Balances)) { "Check the balance" }
         } }
     }
 }
