@@ -40,6 +40,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [committee-chain](committee-chain.md) | How verifiers follow the banks' keys from genesis. |
 | [member-replacement](member-replacement.md) | How a running ledger replaces a key or a whole bank. |
 | [rule-versions](rule-versions.md) | How execution rules and formats change after a release. |
+| [rule-version-5](rule-version-5.md) | Why no release passes a queued restriction, and why the freeze interval is constant again. |
 | [current-programs-only](current-programs-only.md) | Why banks refuse earlier programs, and consoles wait for rule version 3. |
 
 ## Consensus

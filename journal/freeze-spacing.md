@@ -33,3 +33,5 @@ It keeps every freeze within 3 s, but it only moves the limit: a wallet that nee
 luck unless it watches the root while it proves. It also needs a second ceremony, a second payment format, and two
 verifications for every payment in flight at a freeze. A stale payment that anyone holding `S` can clear would also let the payee
 commit a payment that its sender has seen rejected. The growing interval is 30 lines and no new cryptography.
+
+[Rule version 5](rule-version-5.md#the-freeze-interval) has since removed the growth.

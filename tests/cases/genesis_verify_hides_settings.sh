@@ -1,5 +1,5 @@
 #!/bin/bash
-# One bank may create the genesis while the others run `genesis verify`; a freeze waits at most 24 s.
+# One bank may create the genesis while the others run `genesis verify`; a freeze waits at most 3 s.
 # The creating bank edits a setting that `genesis create` cannot change.
 # Expected: `genesis verify` fails, or shows a difference besides the fingerprint, which all seven banks share.
 # CONTROL=1 edits anchor_lifetime_ms, which the command prints.

@@ -62,8 +62,8 @@ pub use month::{compute_month, compute_month_start_ms, format_month};
 pub use network::NetworkFile;
 pub use operation::{BankAction, Deposit, Operation, Registration, SignedAction};
 pub use order::{
-    CaseReference, Disclosure, MAX_CASE_TEXT_BYTES, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS, MIN_RECIPIENT_BANKS,
-    Order, OrderAction, OrderError, OrderKind, Recipients,
+    AccountEffect, CaseReference, Disclosure, MAX_CASE_TEXT_BYTES, MAX_DISCLOSURE_TARGETS, MAX_FREEZE_ACCOUNTS,
+    MIN_RECIPIENT_BANKS, Order, OrderAction, OrderError, OrderKind, Recipients,
 };
 pub use payment::{NOTE_CIPHERTEXT_SIZE, NoteCiphertext, NoteTag, OutputNote, Payment, PaymentBody, Withdrawal};
 pub use person::{Person, SaltedPerson};

@@ -92,6 +92,29 @@ pub enum OrderKind {
     FindPerson,
 }
 
+/// What an order does to the money that [its accounts](Order::list_affected_accounts) can spend.
+///
+/// No release may take effect before an earlier restriction of one of its accounts. Execution enforces that for the
+/// orders that it has accepted, and the consoles for those that are approved.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AccountEffect {
+    /// The order blocks money, or makes a block permanent.
+    Restriction,
+    /// The order ends or reduces a block.
+    Release,
+}
+
+impl OrderKind {
+    /// Returns the effect of an order of this kind, or `None` if it only discloses something.
+    pub fn get_account_effect(self) -> Option<AccountEffect> {
+        match self {
+            Self::Freeze | Self::Hold | Self::Seize => Some(AccountEffect::Restriction),
+            Self::Unfreeze | Self::LiftHold => Some(AccountEffect::Release),
+            Self::Reveal | Self::Identify | Self::Statement | Self::Balances | Self::FindPerson => None,
+        }
+    }
+}
+
 impl fmt::Display for OrderKind {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         Serialize::serialize(self, formatter)
@@ -171,6 +194,29 @@ impl Order {
             OrderAction::Seize { .. } => OrderKind::Seize,
             OrderAction::FindPerson { .. } => OrderKind::FindPerson,
         }
+    }
+
+    /// Lists the accounts that the order restricts or releases, possibly with repetitions. An unfreeze lists none: its
+    /// accounts are those of its freeze.
+    pub fn list_affected_accounts(&self) -> Box<dyn Iterator<Item = &AccountId> + '_> {
+        match &self.action {
+            OrderAction::Freeze { accounts } => Box::new(accounts.iter()),
+            OrderAction::Hold { rows, .. } => Box::new(rows.iter().map(|row| &row.account)),
+            OrderAction::LiftHold { rows } => Box::new(rows.iter().map(|row| &row.account)),
+            OrderAction::Seize { rows, .. } => Box::new(rows.iter().map(|row| &row.account)),
+            OrderAction::Unfreeze { .. }
+            | OrderAction::Reveal(_)
+            | OrderAction::Identify(_)
+            | OrderAction::Statement(_)
+            | OrderAction::Balances { .. }
+            | OrderAction::FindPerson { .. } => Box::new(std::iter::empty()),
+        }
+    }
+
+    /// Lists the accounts that the order restricts, possibly with repetitions.
+    pub fn list_restricted_accounts(&self) -> impl Iterator<Item = &AccountId> {
+        let is_restriction = self.get_kind().get_account_effect() == Some(AccountEffect::Restriction);
+        is_restriction.then(|| self.list_affected_accounts()).into_iter().flatten()
     }
 
     /// Returns the targets and recipients of a reveal or identify order.

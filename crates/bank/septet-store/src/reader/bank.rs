@@ -11,8 +11,8 @@ use septet_ledger::{
         AccountStatus, CertifiedKeyState, CertifiedMonthKeys, CertifiedMonthSchedule, CheckPayments, CommittedMonths,
         CommittedOperation, CommittedOrder, FindAccounts, FindOperations, FindRegistrations, GetCircuitHistory,
         GetCourtKeys, GetIssuance, GetKeyState, GetMonthKeys, GetMonthSchedule, GetOrder, GetRules, GetStatus,
-        ListBlames, ListFreezes, ListOrders, ListResolutions, MAX_QUERY_ITEMS, OperationStatus, PaymentCheck,
-        PaymentProbe, ReferenceError, ResolveReferences,
+        ListBlames, ListFreezes, ListOrders, ListQueuedOrders, ListResolutions, MAX_QUERY_ITEMS, OperationStatus,
+        PaymentCheck, PaymentProbe, ReferenceError, ResolveReferences,
     },
 };
 
@@ -115,6 +115,12 @@ impl Answer for FindRegistrations {
 impl Answer for ListOrders {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
         Ok(view.state.orders.iter().skip(self.first_index as usize).take(MAX_QUERY_ITEMS).copied().collect())
+    }
+}
+
+impl Answer for ListQueuedOrders {
+    fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
+        Ok(view.state.list_queued_orders())
     }
 }
 

@@ -8,8 +8,8 @@ use septet_ledger::{
     Sequence,
     execution::{IndexKey, KeyOrigin},
     view::{
-        CommittedOperation, FindOperations, FindRegistrations, GetOrder, GetWalletOperation, Query, QueryError,
-        QueryResult, ResolveReferences,
+        CommittedOperation, FindOperations, FindRegistrations, GetOrder, GetOrderOutcomes, GetWalletOperation, Query,
+        QueryError, QueryResult, ResolveReferences,
     },
 };
 
@@ -83,6 +83,9 @@ impl CertifiedView {
                 find_entries(accounts.iter().map(IndexKey::from_account).collect())?
             }
             Query::GetOrder(GetOrder(order_id)) => Vec::from_iter(self.find_order_sequence(*order_id)),
+            Query::GetOrderOutcomes(GetOrderOutcomes(order_id)) => {
+                Vec::from_iter(self.find_order_sequence(*order_id).map(|sequence| Sequence(sequence.0 + 1)))
+            }
             Query::GetWalletOperation(GetWalletOperation(sequence)) => vec![*sequence],
             Query::GetDirectory(_) => {
                 Vec::from_iter(self.state.extension.directory_entry.map(|(_, sequence)| sequence))

@@ -51,6 +51,7 @@ impl CertifiedView {
             Query::CountEntriesBefore(query) => self.wrap_answer(query),
             Query::GetFreezeUpdate(query) => self.wrap_answer(query),
             Query::FindHolds(query) => self.wrap_answer(query),
+            Query::ListQueuedOrders(query) => self.wrap_answer(query),
             Query::GetHoldTotals(query) => self.wrap_answer(query),
             Query::GetInquiryId(query) => self.wrap_answer(query),
             Query::GetOrderOutcomes(query) => self.wrap_answer(query),

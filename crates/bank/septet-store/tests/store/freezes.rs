@@ -6,7 +6,7 @@ use septet_ledger::{
     execution::Outcome,
     view::{
         FindAccounts, FindOperations, GetFreezeExcerpt, GetFreezeUpdate, GetOrder, GetWalletOperation, ListFreezes,
-        ListOrders, OperationStatus,
+        ListOrders, ListQueuedOrders, OperationStatus,
     },
 };
 
@@ -61,6 +61,8 @@ fn sequences_queued_orders_together_at_the_end_of_the_interval() {
     assert_eq!(bank.commit_block(2_997, vec![bank.create_payment(0)]).outcomes, [to_accepted(7)]);
     let order_id = bank.compute_order_id(&kept);
     assert_eq!(bank.run_query(FindOperations(vec![order_id.0])), [OperationStatus::Queued]);
+    let queued_ids = bank.run_query(ListQueuedOrders);
+    assert!(queued_ids.len() == 3 && queued.iter().all(|order| queued_ids.contains(&bank.compute_order_id(order))));
     let executed = bank.commit_block(1, vec![bank.create_payment(1), kept]);
     assert_eq!(executed.outcomes, [STALE, Outcome::Duplicate { sequence: Sequence(8) }]);
     assert!(executed.entries.iter().map(|entry| entry.operation_hash).eq(queued.iter().map(Operation::compute_hash)));

@@ -215,7 +215,8 @@ fn answers_from_fetched_entries_before_the_backfill() {
     let entries = peer.run_query(ListEntries { first_sequence: Sequence(0), max_count: 100 });
     let mut references = Vec::from_iter(entries.iter().map(|(entry, _)| entry.to_reference()));
     references.push(PaymentReference { sequence: Sequence(1_000), ..references[0] });
-    let queries: [Query; 5] = [
+    let queries: [Query; 6] = [
+        GetOrderOutcomes(order_id).into(),
         FindOperations(vec![order_id.0, Digest::default()]).into(),
         FindRegistrations(accounts).into(),
         GetOrder(order_id).into(),

@@ -169,7 +169,11 @@ impl Executor {
         for (order_id, order) in
             self.state.extension.holds.take_due_orders(time_ms, self.genesis.get_hold_interval_ms())
         {
-            self.sequence_queued_order(order_id, order, &mut result);
+            if self.state.freezes.delays_release(&order.content) {
+                Arc::make_mut(&mut self.state.freezes).enqueue_order(order_id, &order);
+            } else {
+                self.sequence_queued_order(order_id, order, &mut result);
+            }
         }
         result
     }

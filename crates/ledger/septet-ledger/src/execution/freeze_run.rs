@@ -1,4 +1,4 @@
-//! The interval between two invalidations of all proofs, which grows during a run of freezes.
+//! The interval between two invalidations of all proofs, which grows during a run of freezes under rule versions 2 to 4.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 

@@ -4,7 +4,7 @@
 //! or hold of an account that is not frozen keeps it by discarding all accepted roots. No other change discards any.
 
 use super::{HoldState, state::require};
-use crate::{ApprovedOrder, Order, OrderAction, OrderKind, Rejection, RuleVersion, Sequence};
+use crate::{AccountEffect, ApprovedOrder, Order, OrderAction, OrderKind, Rejection, RuleVersion, Sequence};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
     AccountId, FREEZE_SHARD_COUNT, FREEZE_TREE_CAPACITY, FreezeChange, FreezeRoot, FreezeTree, HeldAmounts, OrderId,
@@ -46,7 +46,7 @@ struct FreezeOrders {
     /// The queued orders, each with its index in the queue.
     queue: BTreeMap<OrderId, (u64, Arc<ApprovedOrder>)>,
     queued_account_count: u64,
-    /// The queued freezes whose unfreeze is queued too.
+    /// The freezes whose unfreeze is queued, here or behind the routine holds.
     lifted_in_queue: BTreeSet<OrderId>,
     accepted_roots: BTreeSet<FreezeRoot>,
     /// Time of the last block in which a freeze or an urgent hold discarded the accepted roots.
@@ -97,24 +97,52 @@ impl FreezeState {
         self.orders.queue.contains_key(order_id)
     }
 
+    pub(super) fn list_queued_orders(&self) -> impl Iterator<Item = OrderId> {
+        self.orders.queue.keys().copied()
+    }
+
+    /// Returns the accounts that `order` releases. Those of an unfreeze are the accounts of its active or queued freeze.
+    pub(super) fn list_released_accounts(&self, order: &Order) -> Arc<BTreeSet<AccountId>> {
+        let source = match &order.action {
+            OrderAction::Unfreeze { freeze_order_id: id } if let Some((_, accounts)) = self.orders.active.get(id) => {
+                return accounts.clone();
+            }
+            OrderAction::Unfreeze { freeze_order_id: id } => self.orders.queue.get(id).map(|(_, order)| &order.content),
+            _ => Some(order).filter(|order| order.get_kind().get_account_effect() == Some(AccountEffect::Release)),
+        };
+        Arc::new(source.into_iter().flat_map(Order::list_affected_accounts).copied().collect())
+    }
+
+    /// Returns whether a queued freeze or urgent hold names an account that `order` releases.
+    pub(super) fn delays_release(&self, order: &Order) -> bool {
+        let accounts = self.list_released_accounts(order);
+        let mut restricted = self.orders.queue.values().flat_map(|(_, order)| order.content.list_restricted_accounts());
+        !accounts.is_empty() && restricted.any(|account| accounts.contains(account))
+    }
+
+    /// Makes a queued unfreeze the only one of its freeze.
+    pub(super) fn reserve_unfreeze(&mut self, freeze_order_id: OrderId) {
+        self.orders.lifted_in_queue.insert(freeze_order_id);
+    }
+
     pub(super) fn accepts_root(&self, root: &FreezeRoot) -> bool {
         self.orders.accepted_roots.contains(root)
     }
 
-    /// Checks `action`, and returns whether it must be queued.
+    /// Checks `order`, and returns whether it must wait for the end of the freeze interval.
     ///
     /// A freeze that adds an account is queued during the interval after another did. An unfreeze is queued behind
     /// its own freeze and, from version 3, behind any freeze that names one of its accounts. A queued freeze reserves
     /// capacity for all its accounts, so it cannot fail later. An urgent hold is queued and delays unfreezes like a
     /// freeze, and the lift of a hold waits like an unfreeze.
-    pub(super) fn check_action(
+    pub(super) fn check_order(
         &self,
-        action: &OrderAction,
+        order: &Order,
         time_ms: u64,
         rule_version: RuleVersion,
     ) -> Result<bool, Rejection> {
         let orders = &self.orders;
-        match action {
+        match &order.action {
             OrderAction::Freeze { accounts } => {
                 let new_count = accounts.iter().filter(|account| !self.is_frozen(account)).count();
                 let must_queue = new_count > 0 && self.is_within_interval(time_ms);
@@ -134,14 +162,12 @@ impl FreezeState {
             }
             OrderAction::Unfreeze { freeze_order_id: id } if orders.active.contains_key(id) => {
                 require(!orders.lifted_in_queue.contains(id), Rejection::UnknownFreeze)?;
-                Ok(rule_version >= RuleVersion::V3 && self.has_queued_restriction_of(&orders.active[id].1))
+                Ok(rule_version >= RuleVersion::V3 && self.delays_release(order))
             }
             OrderAction::Hold { is_urgent, rows } => Ok(*is_urgent
                 && self.is_within_interval(time_ms)
                 && !rows.iter().all(|row| self.is_frozen(&row.account))),
-            OrderAction::LiftHold { rows } => {
-                Ok(self.has_queued_restriction_of(&rows.iter().map(|row| row.account).collect()))
-            }
+            OrderAction::LiftHold { .. } => Ok(self.delays_release(order)),
             OrderAction::Unfreeze { freeze_order_id: id } => {
                 // Version 1 also queues an unfreeze that names a queued unfreeze. It lifts nothing.
                 let is_liftable =
@@ -177,7 +203,6 @@ impl FreezeState {
     /// [`Self::release_slots`], so that an earlier hold cannot take them.
     pub(super) fn drain_queue(&mut self) -> Vec<(OrderId, ApprovedOrder)> {
         self.orders.queued_account_count = 0;
-        self.orders.lifted_in_queue.clear();
         let mut queue = Vec::from_iter(std::mem::take(&mut self.orders.queue));
         queue.sort_unstable_by_key(|&(_, (index, _))| index);
         queue.into_iter().map(|(order_id, (_, order))| (order_id, Arc::unwrap_or_clone(order))).collect()
@@ -198,6 +223,7 @@ impl FreezeState {
     }
 
     pub(super) fn lift_freeze(&mut self, id: &OrderId, holds: &HoldState) {
+        self.orders.lifted_in_queue.remove(id);
         let Some((_, accounts)) = self.orders.active.remove(id) else { return };
         let still_covered = self.find_coverage(&accounts).map(|(account, _)| account).collect();
         for account in accounts.difference(&still_covered) {
@@ -261,15 +287,6 @@ impl FreezeState {
     /// Returns the number of accounts that the current block has removed from the list.
     fn count_removals(&self) -> u64 {
         self.pending.values().filter(|&&restriction| restriction == Restriction::None).count() as u64
-    }
-
-    /// Returns whether a queued freeze or urgent hold names any of `accounts`.
-    fn has_queued_restriction_of(&self, accounts: &BTreeSet<AccountId>) -> bool {
-        self.orders.queue.values().any(|(_, order)| match &order.content.action {
-            OrderAction::Freeze { accounts: queued } => !queued.is_disjoint(accounts),
-            OrderAction::Hold { rows, .. } => rows.iter().any(|row| accounts.contains(&row.account)),
-            _ => false,
-        })
     }
 
     fn is_frozen(&self, account: &AccountId) -> bool {

@@ -3,7 +3,8 @@
 
 use super::{LedgerState, state::require};
 use crate::{
-    HoldId, HoldRow, InquiryId, LiftRow, Order, OrderAction, OrderEffect, Rejection, RowOutcome, RowRefusal, SeizureRow,
+    HoldId, HoldRow, InquiryId, LiftRow, Order, OrderAction, OrderEffect, Rejection, RowOutcome, RowRefusal,
+    RuleVersion, SeizureRow,
 };
 use septet_crypto::{AccountId, Amount, OrderId, hash_value};
 use std::sync::Arc;
@@ -17,11 +18,16 @@ impl LedgerState {
         self.freezes.is_queued(order_id) || self.extension.holds.is_queued(order_id)
     }
 
+    /// Lists the orders that have been queued, and not sequenced yet.
+    pub fn list_queued_orders(&self) -> Vec<OrderId> {
+        self.freezes.list_queued_orders().chain(self.extension.holds.list_queued_orders()).collect()
+    }
+
     /// Rejects a lift or seizure that would be sequenced before one of its holds. It can be submitted again.
     pub(super) fn check_named_holds(&self, order: &Order) -> Result<(), Rejection> {
         let is_early = match &order.action {
-            // The lift of a queued urgent hold is queued behind it.
-            OrderAction::LiftHold { rows } => {
+            // The lift of a queued urgent hold is queued behind it, and from version 5 that of a routine hold too.
+            OrderAction::LiftHold { rows } if self.get_rule_version() < RuleVersion::V5 => {
                 rows.iter().any(|row| self.extension.holds.is_queued(&row.hold_id.order_id))
             }
             OrderAction::Seize { rows, .. } => rows.iter().any(|row| self.is_order_queued(&row.hold_id.order_id)),

@@ -4,19 +4,19 @@
 
 use super::state::require;
 use crate::{
-    ApprovedOrder, HoldId, HoldRow, InquiryId, LiftRow, Rejection, RowRefusal, SeizureRow, Sequence,
+    ApprovedOrder, HoldId, HoldRow, InquiryId, LiftRow, OrderKind, Rejection, RowRefusal, SeizureRow, Sequence,
     view::{AccountHolds, ActiveHold, HoldTotals},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use rpds::{RedBlackTreeMapSync, RedBlackTreeSetSync};
 use septet_crypto::{AccountId, Amount, Digest, FREEZE_SHARD_COUNT, HeldAmounts, OrderId, get_freeze_shard_index};
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 /// Most active holds on one account.
 pub const MAX_ACCOUNT_HOLDS: usize = 256;
 /// Most held accounts in one shard of the freeze tree.
 pub const MAX_SHARD_HOLDS: u32 = 1 << 16;
-/// Most rows of routine holds that wait. One block sequences them all.
+/// Most rows of routine holds, and of the lifts behind them, that wait. One block sequences them all.
 pub const MAX_QUEUED_HOLD_ROWS: u64 = 200_000;
 
 /// Holds, seizures and the routine holds that wait.
@@ -27,8 +27,10 @@ pub struct HoldState {
     expiries: RedBlackTreeSetSync<(u64, AccountId, HoldId)>,
     /// The number of `accounts` in each shard.
     shard_counts: Arc<[u32; FREEZE_SHARD_COUNT]>,
-    /// The queued routine holds, each with its index in the queue.
+    /// The queued routine holds and, from version 5, the releases of their accounts, each with its index in the queue.
     queue: RedBlackTreeMapSync<OrderId, (u64, Arc<ApprovedOrder>)>,
+    /// The accounts that `queue` restricts.
+    queued_accounts: RedBlackTreeSetSync<AccountId>,
     /// The `history_hash` of each hold and balance order.
     inquiries: RedBlackTreeMapSync<Sequence, Digest>,
     counters: HoldCounters,
@@ -50,6 +52,7 @@ impl Default for HoldState {
             expiries: RedBlackTreeSetSync::new_sync(),
             shard_counts: Arc::new([0; FREEZE_SHARD_COUNT]),
             queue: RedBlackTreeMapSync::new_sync(),
+            queued_accounts: RedBlackTreeSetSync::new_sync(),
             inquiries: RedBlackTreeMapSync::new_sync(),
             counters: HoldCounters::default(),
         }
@@ -84,6 +87,15 @@ impl HoldState {
         self.queue.contains_key(order_id)
     }
 
+    pub(super) fn list_queued_orders(&self) -> impl Iterator<Item = OrderId> {
+        self.queue.keys().copied()
+    }
+
+    /// Returns whether a queued routine hold names any of `accounts`.
+    pub(super) fn has_queued_hold_of(&self, accounts: &BTreeSet<AccountId>) -> bool {
+        !self.queue.is_empty() && accounts.iter().any(|account| self.queued_accounts.contains(account))
+    }
+
     /// Further routine holds in the block that starts an interval invalidate no more proofs, so they need not wait.
     pub(super) fn is_within_interval(&self, time_ms: u64, interval_ms: u64) -> bool {
         self.counters.routine_time_ms.is_some_and(|start_ms| (1..interval_ms).contains(&(time_ms - start_ms)))
@@ -93,10 +105,14 @@ impl HoldState {
         self.counters.routine_time_ms = Some(time_ms);
     }
 
+    /// An unfreeze has no rows and always fits. The queue has at most one for each freeze.
     pub(super) fn enqueue_order(&mut self, order_id: OrderId, order: &ApprovedOrder) -> Result<(), Rejection> {
-        let row_count = self.counters.queued_row_count + order.content.count_targets() as u64;
+        let has_rows = order.content.get_kind() != OrderKind::Unfreeze;
+        let row_count =
+            self.counters.queued_row_count + if has_rows { order.content.count_targets() as u64 } else { 0 };
         require(row_count <= MAX_QUEUED_HOLD_ROWS, Rejection::HoldQueueFull)?;
         self.counters.queued_row_count = row_count;
+        order.content.list_restricted_accounts().for_each(|&account| self.queued_accounts.insert_mut(account));
         self.queue.insert_mut(order_id, (self.queue.size() as u64, Arc::new(order.clone())));
         Ok(())
     }
@@ -107,6 +123,7 @@ impl HoldState {
             return Vec::new();
         }
         self.counters.queued_row_count = 0;
+        self.queued_accounts = RedBlackTreeSetSync::new_sync();
         let queue = std::mem::replace(&mut self.queue, RedBlackTreeMapSync::new_sync());
         let mut orders = Vec::from_iter(&queue);
         orders.sort_unstable_by_key(|(_, (index, _))| index);
@@ -242,6 +259,8 @@ impl BorshDeserialize for HoldState {
             BorshDeserialize::deserialize_reader(reader)?;
         let mut state =
             Self { queue: queue.into_iter().collect(), inquiries: inquiries.into_iter().collect(), ..Self::default() };
+        state.queued_accounts =
+            state.queue.values().flat_map(|(_, order)| order.content.list_restricted_accounts()).copied().collect();
         for (account, holds) in accounts {
             for hold in &holds.holds {
                 hold.expiry_ms.inspect(|&expiry_ms| state.expiries.insert_mut((expiry_ms, account, hold.id)));

@@ -77,10 +77,15 @@ impl LedgerState {
         Vec::new()
     }
 
-    /// From version 2, sets the freeze interval that follows the current block, if that block has invalidated proofs.
+    /// Under versions 2 to 4, sets the freeze interval that follows the current block, if that block has invalidated
+    /// proofs. The first block of version 5 restores the genesis's interval for good.
     pub(super) fn update_freeze_interval(&mut self, genesis: &Genesis) {
         let time_ms = self.checkpoint.time_ms;
-        if self.get_rule_version() >= RuleVersion::V2 && self.freezes.is_invalidated_at(time_ms) {
+        if self.get_rule_version() >= RuleVersion::V5 {
+            if self.extension.freeze_run.take().is_some() {
+                Arc::make_mut(&mut self.freezes).set_interval(genesis.freeze_interval_ms);
+            }
+        } else if self.get_rule_version() >= RuleVersion::V2 && self.freezes.is_invalidated_at(time_ms) {
             let run = FreezeRun::extend(self.extension.freeze_run, time_ms, genesis.freeze_interval_ms);
             Arc::make_mut(&mut self.freezes).set_interval(run.get_interval_ms(genesis.freeze_interval_ms));
             self.extension.freeze_run = Some(run);
@@ -182,7 +187,18 @@ impl LedgerState {
         {
             return self.extension.holds.enqueue_order(order_id, order).map(|()| Outcome::Queued);
         }
-        if self.freezes.check_action(&order.content.action, self.checkpoint.time_ms, self.get_rule_version())? {
+        let is_delayed = self.freezes.check_order(&order.content, self.checkpoint.time_ms, self.get_rule_version())?;
+        // A release that both queues delay waits for the routine holds first.
+        if self.get_rule_version() >= RuleVersion::V5
+            && self.extension.holds.has_queued_hold_of(&self.freezes.list_released_accounts(&order.content))
+        {
+            self.extension.holds.enqueue_order(order_id, order)?;
+            if let OrderAction::Unfreeze { freeze_order_id } = order.content.action {
+                Arc::make_mut(&mut self.freezes).reserve_unfreeze(freeze_order_id);
+            }
+            return Ok(Outcome::Queued);
+        }
+        if is_delayed {
             Arc::make_mut(&mut self.freezes).enqueue_order(order_id, order);
             return Ok(Outcome::Queued);
         }

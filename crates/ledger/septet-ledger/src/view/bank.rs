@@ -152,6 +152,10 @@ pub struct ListOrders {
     pub first_index: u64,
 }
 
+/// Asks for the orders that the ledger has queued, and not sequenced yet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ListQueuedOrders;
+
 /// Asks for the active freezes in ledger order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ListFreezes;

@@ -173,6 +173,7 @@ define_queries! {
     GetOrderOutcomes -> Option<CommittedOutcomes>,
     ListFreezeChanges -> Option<Vec<FreezeChange>>,
     GetNoteOperations -> Vec<PositionedOperation>,
+    ListQueuedOrders -> Vec<septet_crypto::OrderId>,
 }
 
 impl Query {

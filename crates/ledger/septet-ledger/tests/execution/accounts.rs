@@ -12,7 +12,11 @@ use septet_proof::{AccountInputs, Instance as _, SweepInputs};
 use std::num::NonZeroU64;
 
 pub fn create_bank() -> MemoryBank {
-    let mut bank = MemoryBank::with_escrow_key(RuleVersion::V4);
+    create_bank_under_rules(RuleVersion::LATEST)
+}
+
+pub fn create_bank_under_rules(rule_version: RuleVersion) -> MemoryBank {
+    let mut bank = MemoryBank::with_escrow_key(rule_version);
     add_account_circuits(&mut bank);
     generate_month_key(&mut bank);
     bank.commit_block(1_000, Vec::new());

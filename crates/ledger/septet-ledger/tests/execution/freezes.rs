@@ -21,9 +21,9 @@ fn changes_freeze_root_once_per_interval_under_continuous_freezes() {
 }
 
 #[test]
-fn settles_a_payment_that_takes_ten_seconds_to_prove_during_any_run_of_freezes() {
+fn settles_a_payment_that_takes_ten_seconds_to_prove_during_any_run_of_freezes_under_version_4() {
     for freeze_period_s in [1, 5, 9] {
-        let mut bank = MemoryBank::with_escrow_key(RuleVersion::LATEST);
+        let mut bank = MemoryBank::with_escrow_key(RuleVersion::V4);
         let mut payment = bank.create_payment(0);
         let settlement_time_s = (1..=100).find(|&time_s| {
             let freezes = (time_s % freeze_period_s == 0).then(|| bank.create_freeze(time_s, [time_s]));

@@ -1,6 +1,9 @@
 //! Holds, lifts, expiries, seizures and burns.
 
-use crate::{accounts::create_operation, memory_bank::MemoryBank};
+use crate::{
+    accounts::{create_bank_under_rules, create_operation},
+    memory_bank::MemoryBank,
+};
 use septet_crypto::{AccountId, Amount, HeldAmounts, Note, Restriction, encode};
 use septet_fixtures::*;
 use septet_ledger::{
@@ -222,7 +225,11 @@ fn rejects_a_seizure_whose_inquiry_a_restart_has_lost() {
 
 #[test]
 fn sequences_routine_holds_together_and_delays_no_freeze() {
-    let (mut bank, accounts) = (create_bank(), [1, 2, 3].map(derive_account));
+    [RuleVersion::V4, RuleVersion::LATEST].into_iter().for_each(check_routine_holds);
+}
+
+fn check_routine_holds(rule_version: RuleVersion) {
+    let (mut bank, accounts) = (create_bank_under_rules(rule_version), [1, 2, 3].map(derive_account));
     let holds = accounts.map(|account| create_hold(&bank, false, [create_hold_row(account, 5)]));
     bank.assert_accepted(&holds[0]);
     let start_ms = bank.get_state().checkpoint.time_ms;
@@ -230,7 +237,10 @@ fn sequences_routine_holds_together_and_delays_no_freeze() {
     let payment = create_operation(&bank, 0, |_| {});
     assert_eq!(bank.commit_block(1, [&holds[1..], &holds[1..2]].concat()).outcomes, [Outcome::Queued; 3]);
     let lift = create_lift(&bank, accounts[1], get_hold_id(&bank, &holds[1], 0), Some(1));
-    bank.assert_rejected(&lift, Rejection::QueuedHold);
+    // Later versions queue the lift, which `releases` checks.
+    if rule_version == RuleVersion::V4 {
+        bank.assert_rejected(&lift, Rejection::QueuedHold);
+    }
     let revocation = septet_ledger::BankAction::RevokeOrder(bank.compute_order_id(&holds[1]));
     bank.assert_rejected(&bank.sign_action(revocation), Rejection::CommittedOrder);
 
@@ -252,6 +262,13 @@ fn bounds_the_queue_of_routine_holds() {
     let outcomes =
         bank.commit_block(1, (1..=9).map(|amount| create_hold(&bank, false, rows(amount))).collect()).outcomes;
     assert_eq!(outcomes[7..], [Outcome::Queued, Outcome::Rejected(Rejection::HoldQueueFull)]);
+
+    // A lift counts toward that limit, and an unfreeze does not.
+    let hold_id = get_holds(&bank, derive_account(1)).holds[0].id;
+    bank.assert_rejected(&create_lift(&bank, derive_account(1), hold_id, None), Rejection::HoldQueueFull);
+    let freeze = bank.create_freeze(1, [1]);
+    bank.assert_accepted(&freeze);
+    assert_eq!(bank.submit_operation(&bank.create_unfreeze(2, &freeze)), Outcome::Queued);
 }
 
 #[test]

@@ -9,6 +9,7 @@ mod keys;
 mod month_keys;
 mod orders;
 mod payments;
+mod releases;
 mod rule_versions;
 
 use septet_fixtures::memory_bank;

@@ -102,6 +102,7 @@ async fn follows_new_rules_keys_and_operators() {
     let events = [
         "at_s = 1, action = 'kill', banks = [6, 7]",
         "at_s = 2, action = 'activate_rules', rule_version = 4, approving_banks = [1, 2, 3, 4, 5]",
+        "at_s = 2, action = 'activate_rules', rule_version = 5, approving_banks = [1, 2, 3, 4, 5]",
         "at_s = 3, action = 'replace_keys', bank = 2, approving_banks = [1, 2, 3, 4, 5]",
         "at_s = 6, action = 'replace_bank', bank = 3, approving_banks = [1, 4, 5, 6, 7]",
         "at_s = 10, action = 'restart', banks = [6, 7]",

@@ -53,7 +53,7 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
             format_time(order.approval_deadline_ms)
         ),
         (OrderStatus::Approved, OrderKind::Freeze) => {
-            "Five banks have approved. The freeze is being entered in the ledger, which takes up to 24 seconds during \
+            "Five banks have approved. The freeze is being entered in the ledger, which takes up to 3 seconds during \
              a run of other freezes."
                 .into()
         }
