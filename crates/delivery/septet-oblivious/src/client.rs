@@ -17,6 +17,7 @@ use septet_api::{
     transport::{Dialer, create_dialer},
 };
 use septet_ledger::{CommitCertificate, GatewayId, Payment};
+use tokio::time::Instant;
 
 use crate::{Destination, Discovery, Health, Statistics, Traffic, get_time_ms, health::HedgeBudget, relay::Relay};
 
@@ -62,12 +63,19 @@ pub(crate) struct State {
     discovery_revision: u64,
     /// The relays of the directory, in the order in which requests try them.
     pub relays: Vec<Arc<Relay>>,
+    /// The time of the last [`ObliviousClient::shuffle_relays`].
+    pub shuffle_time: Option<Instant>,
     pub health: Health,
     pub hedge_budget: HedgeBudget,
     statistics: Statistics,
 }
 
 impl State {
+    fn demote_suspected_relays(&mut self) {
+        let time_ms = get_time_ms();
+        self.relays.sort_by_key(|relay| self.health.is_relay_suspected(&relay.entry.name, time_ms));
+    }
+
     /// Keeps the relays that the directory still lists, and appends its other relays in random order.
     fn update_relays(&mut self, dialer: &Arc<dyn Dialer>) {
         let entries = &self.discovery.get_directory().relays;
@@ -99,6 +107,7 @@ impl ObliviousClient {
             discovery,
             discovery_revision: 0,
             relays: Vec::new(),
+            shuffle_time: None,
             health,
             hedge_budget: HedgeBudget::new(),
             statistics,
@@ -147,20 +156,32 @@ impl ObliviousClient {
     }
 
     pub(crate) fn demote_relay(&self, name: &str) {
-        self.state.lock().relays.sort_by_key(|relay| relay.entry.name == name);
+        let state = &mut *self.state.lock();
+        state.health.record_relay_failure(name, get_time_ms());
+        state.relays.sort_by_key(|relay| relay.entry.name == name);
     }
 
-    /// Returns the order of the relays, the latency and the recent failures.
+    /// Draws a new order of the relays, with those that have recently failed last, unless the previous draw is within
+    /// `min_interval`. A gateway sees each request's relay, so a lasting preference would divide the clients into groups.
+    pub fn shuffle_relays(&self, min_interval: Duration) {
+        let state = &mut *self.state.lock();
+        if state.shuffle_time.is_none_or(|time| time.elapsed() >= min_interval) {
+            state.shuffle_time = Some(Instant::now());
+            state.relays.shuffle(&mut rand::rng());
+            state.demote_suspected_relays();
+        }
+    }
+
+    /// Returns the latency and the recent failures.
     pub fn get_health(&self) -> Health {
-        let mut health = self.state.lock().health.clone();
-        health.relays = self.list_relays();
-        health
+        self.state.lock().health.clone()
     }
 
     /// Continues from the result of [`Self::get_health`] in an earlier process.
     pub fn restore_health(&self, health: Health) {
-        health.relays.iter().rev().for_each(|name| self.prefer_relay(name));
-        self.state.lock().health = health;
+        let state = &mut *self.state.lock();
+        state.health = health;
+        state.demote_suspected_relays();
     }
 
     /// Returns whether `gateway` has recently failed or stalled, and has not answered since.

@@ -16,7 +16,7 @@ use septet_api::{ClientError, MIN_PROGRESS_BYTES};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Destination, ObliviousClient,
+    Destination, ObliviousClient, get_time_ms,
     relay::{AttemptError, Relay, RelayFailure},
 };
 
@@ -125,8 +125,16 @@ impl Schedule<'_> {
         let Attempt { relay, destination_index, start, was_connected, .. } = &self.attempts[index];
         self.has_answered[*destination_index] = true;
         relay.record_delivery();
-        self.client.prefer_relay(&relay.entry.name);
         let state = &mut *self.client.state.lock();
+        if state.shuffle_time.is_none_or(|time| time <= *start) {
+            state.relays.sort_by_key(|other| !Arc::ptr_eq(other, relay));
+        }
+        for earlier in &self.attempts[..index] {
+            if earlier.destination_index == *destination_index || !earlier.relay.is_connected() {
+                state.health.record_relay_failure(&earlier.relay.entry.name, get_time_ms());
+            }
+        }
+        state.health.record_relay_success(&relay.entry.name);
         state.health.record_success(&self.destinations[*destination_index].get_gateway());
         if self.client.request_options.wait.is_zero() {
             state.health.record_latency(start.elapsed() / if *was_connected { 1 } else { CONNECTION_ROUND_TRIPS });

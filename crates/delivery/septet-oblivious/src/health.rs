@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use septet_ledger::GatewayId;
 use tokio::time::Instant;
 
-/// A gateway that has failed is asked last for this long, unless it answers earlier.
+/// A gateway or a relay that has failed is asked last for this long, unless it answers earlier.
 const SUSPICION_MS: u64 = 600_000;
 const MAX_LATENCY: Duration = Duration::from_secs(5);
 /// The budget's unit is a tenth of a hedge, which each request earns.
@@ -18,8 +18,8 @@ const HEDGE_INTERVAL: Duration = Duration::from_secs(1);
 /// The observations with which a new process avoids the failures that an earlier one has met.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Health {
-    /// The names of the relays, the preferred one first.
-    pub(crate) relays: Vec<String>,
+    /// The Unix time of each suspected relay's last failure, by its name.
+    relay_failure_times_ms: BTreeMap<String, u64>,
     /// The Unix time of each suspected gateway's last failure.
     failure_times_ms: BTreeMap<GatewayId, u64>,
     /// The Unix time at which each gateway that counts as down has exceeded a caller's whole timeout.
@@ -34,7 +34,7 @@ impl Health {
         let [latency_ms, saved_ms] = [self, saved].map(|health| health.latency_ms.unwrap_or_default());
         let get_minutes =
             |health: &Self| Vec::from_iter(health.failure_times_ms.values().map(|time_ms| time_ms / 60_000));
-        self.relays != saved.relays
+        self.relay_failure_times_ms != saved.relay_failure_times_ms
             || self.failure_times_ms.keys().ne(saved.failure_times_ms.keys())
             || self.outage_times_ms != saved.outage_times_ms
             || get_minutes(self) != get_minutes(saved)
@@ -60,6 +60,19 @@ impl Health {
     pub(crate) fn record_failure(&mut self, gateway: GatewayId, time_ms: u64) {
         self.failure_times_ms.retain(|_, failure_ms| failure_ms.abs_diff(time_ms) < SUSPICION_MS);
         self.failure_times_ms.insert(gateway, time_ms);
+    }
+
+    pub(crate) fn is_relay_suspected(&self, name: &str, time_ms: u64) -> bool {
+        self.relay_failure_times_ms.get(name).is_some_and(|failure_ms| failure_ms.abs_diff(time_ms) < SUSPICION_MS)
+    }
+
+    pub(crate) fn record_relay_failure(&mut self, name: &str, time_ms: u64) {
+        self.relay_failure_times_ms.retain(|_, failure_ms| failure_ms.abs_diff(time_ms) < SUSPICION_MS);
+        self.relay_failure_times_ms.entry(name.to_owned()).or_insert(time_ms);
+    }
+
+    pub(crate) fn record_relay_success(&mut self, name: &str) {
+        self.relay_failure_times_ms.remove(name);
     }
 
     pub(crate) fn is_down(&self, gateway: &GatewayId, time_ms: u64) -> bool {

@@ -220,7 +220,7 @@ async fn takes_a_new_anchor_after_a_read_of_paths() {
     let user = User::create(&network, 1_000).await;
     user.run_command(&WITHDRAW).await;
     user.restore_from_seed().await;
-    // The wallet omits its delays unless the ledger has gained 3,285 entries.
+    // The wallet omits its delays unless the ledger has gained 300 entries.
     network.commit_outputs(&[None; 3_300]).await;
     network.wait_for_anchor().await;
     network.wait_for_new_anchor().await;

@@ -174,6 +174,8 @@ pub struct Account {
     pub(crate) may_burn: bool,
     /// The notes that the last [`Input::AbsorbNotes`] has selected.
     pub(crate) due_positions: BTreeSet<u64>,
+    /// Whether it has had an [`Input::StartListening`].
+    pub(crate) is_listening: bool,
     pub(crate) request_ids: RequestIds,
 }
 
@@ -232,6 +234,7 @@ impl Account {
             floor: None,
             may_burn: false,
             due_positions: BTreeSet::new(),
+            is_listening: false,
             request_ids: RequestIds::default(),
         };
         for bytes in working_values {
@@ -256,6 +259,8 @@ impl Account {
             attempt.payment.inspect(|&id| account.payments.reserve_payment(id));
         }
         account.payments.forget_unstarted_rows();
+        // A process starts with requests that identify the wallet, or with another payment.
+        account.chains.suspend_attempts();
         Ok(account)
     }
 
@@ -301,6 +306,11 @@ impl Account {
     /// Returns whether the wallet is about to read an output or look for a notice's payment. A sync waits for that.
     pub fn has_due_reads(&self) -> bool {
         self.jobs.list_reads().next().is_some() || self.notices.has_due_lookup(self.time_ms, self.settings.max_delay_ms)
+    }
+
+    /// Returns the number of receipts that wait for the end of a random delay.
+    pub fn count_delayed_receipts(&self) -> usize {
+        self.jobs.count_delayed_receipts()
     }
 
     /// Returns the positions whose paths a later [`Request::FetchWitness`] can ask for.
@@ -379,7 +389,7 @@ impl Account {
         planner::plan_attempts(&mut self, &mut step);
         attempts::start_due_requests(&mut self, &mut step);
         scan::start_due_scan(&mut self, &mut step);
-        self.jobs.start_due_jobs(&mut step, &mut self.request_ids);
+        self.jobs.start_due_jobs(&mut step, &mut self.request_ids, self.settings.max_delay_ms);
         notices::start_due_lookup(&mut self, &mut step);
         self.time_ms = time_ms;
         if self.progress != saved_progress {
@@ -455,7 +465,8 @@ impl Account {
                 (self.progress.may_lack_payments, self.progress.has_provisional_gap) = (false, false)
             }
             Input::RecordAccess => self.progress.access_time_ms = step.time_ms,
-            Input::RecordWitnessRead { time_ms } => attempts::record_witness_read(self, time_ms),
+            Input::StartListening => self.is_listening = true,
+            Input::RecordWitnessRead { time_ms, positions } => attempts::record_witness_read(self, time_ms, &positions),
             Input::UpdateHolds { amounts, time_ms } => {
                 self.progress.holds.update_amounts(amounts, time_ms);
                 (self.frozen_time_ms, self.may_burn) = (None, true);

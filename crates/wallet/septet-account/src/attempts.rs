@@ -40,7 +40,7 @@ pub(crate) fn start_attempt(
     let get_time_ms =
         |head: Head| if action == Action::Gather { head.gathering_start_ms } else { head.settlement_time_ms };
     let event_time_ms = account.progress.access_time_ms.max(chain.head.map_or(0, get_time_ms));
-    let phase = Phase::Waiting { due_time_ms: event_time_ms.min(step.time_ms) + step.generate_number(max_delay_ms) };
+    let phase = Phase::Waiting { due_time_ms: step.draw_start_time(event_time_ms, max_delay_ms) };
     let second_delay = SecondDelay::Unneeded;
     chain.attempt =
         Some(Attempt { action, payment, positions, submissions: None, phase, failure_count: 0, second_delay });
@@ -52,13 +52,22 @@ fn get_max_delay_ms(account: &Account, positions: &[u64]) -> u32 {
 }
 
 /// Concurrent attempts share their anchor and the nodes that were read, so the read concerns all of them.
-pub(crate) fn record_witness_read(account: &mut Account, time_ms: u64) {
+///
+/// An attempt that needs a path of `read_positions` delays again however often it has. The wallet keeps the nodes, and a
+/// path gains new ones at intervals that grow fourfold, so that ends after about two rounds.
+pub(crate) fn record_witness_read(account: &mut Account, time_ms: u64, read_positions: &[u64]) {
     account.progress.access_time_ms = account.progress.access_time_ms.max(time_ms);
     for subaccount in list_subaccounts() {
-        if let Some(Attempt { second_delay: second_delay @ SecondDelay::Unneeded, .. }) =
-            &mut account.chains[subaccount].attempt
-        {
-            *second_delay = SecondDelay::Required;
+        let Some(attempt) = &mut account.chains[subaccount].attempt else { continue };
+        let is_reader = match attempt.phase {
+            Phase::Fetching { source, .. } => {
+                let mut positions = attempt.positions.iter().copied().chain(source.map(|head| head.position));
+                positions.any(|position| read_positions.contains(&position))
+            }
+            _ => false,
+        };
+        if is_reader || attempt.second_delay == SecondDelay::Unneeded {
+            attempt.second_delay = SecondDelay::Required;
         }
     }
 }
@@ -70,7 +79,7 @@ fn start_second_delay(account: &mut Account, step: &mut Step, subaccount: Subacc
     if attempt.second_delay != SecondDelay::Required || max_delay_ms == 0 {
         return false;
     }
-    let due_time_ms = account.progress.access_time_ms.min(step.time_ms) + step.generate_number(max_delay_ms);
+    let due_time_ms = step.draw_start_time(account.progress.access_time_ms, max_delay_ms);
     let attempt = get_attempt(account, subaccount);
     (attempt.phase, attempt.second_delay) = (Phase::Waiting { due_time_ms }, SecondDelay::Started);
     true
@@ -114,11 +123,14 @@ pub(crate) fn remove_note(account: &mut Account, step: &mut Step, subaccount: Su
 
 pub(crate) fn start_due_requests(account: &mut Account, step: &mut Step) {
     if account.progress.is_behind {
-        return;
+        return account.chains.suspend_attempts();
     }
     // The first operation of any other subaccount shows a state of subaccount 0, which a restart can have lost.
     let is_opened = account.chains[Subaccount::MAIN].head.is_some();
     for subaccount in list_subaccounts().filter(|&subaccount| is_opened || subaccount == Subaccount::MAIN) {
+        if let Some(Attempt { phase: phase @ Phase::Suspended, .. }) = &mut account.chains[subaccount].attempt {
+            *phase = Phase::Waiting { due_time_ms: step.draw_start_time(step.time_ms, account.settings.max_delay_ms) };
+        }
         if let Some(Attempt { phase: Phase::Waiting { due_time_ms }, submissions, .. }) =
             &account.chains[subaccount].attempt
             && step.poll_time(*due_time_ms)

@@ -42,6 +42,8 @@ pub(crate) enum Action {
 /// The answer that an attempt waits for.
 #[derive(Clone)]
 pub(crate) enum Phase {
+    /// None. The attempt was loaded or has waited for a scan, and starts a random delay as soon as it can continue.
+    Suspended,
     /// None. At this time, the attempt looks its nullifiers up if it was submitted, and otherwise fetches a witness.
     Waiting {
         due_time_ms: u64,
@@ -102,8 +104,8 @@ pub(crate) struct Attempt {
     pub second_delay: SecondDelay,
 }
 
-/// The delay after an [`crate::Input::RecordWitnessRead`]. There is at most one, because without hosts every witness
-/// can need such a read.
+/// The delay after an [`crate::Input::RecordWitnessRead`]. Only a read of the attempt's own paths repeats it, because
+/// without hosts the other attempts and a run of freezes can cause reads without end.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum SecondDelay {
     #[default]
@@ -115,7 +117,7 @@ pub(crate) enum SecondDelay {
 impl Attempt {
     pub fn is_waiting_for(&self, id: RequestId) -> bool {
         match &self.phase {
-            Phase::Waiting { .. } => false,
+            Phase::Suspended | Phase::Waiting { .. } => false,
             Phase::Checking(request) | Phase::Fetching { request, .. } | Phase::Submitting(request) => *request == id,
             Phase::Proving(proving) => {
                 (proving.proof_request == id && proving.proof.is_none()) || proving.notice_request == Some(id)
@@ -165,6 +167,12 @@ impl Chains {
 
     pub fn list_attempts(&self) -> impl Iterator<Item = (Subaccount, &Attempt)> {
         list_subaccounts().filter_map(|subaccount| Some((subaccount, self[subaccount].attempt.as_ref()?)))
+    }
+
+    /// Makes each attempt that waits for no answer start a new delay before it continues.
+    pub fn suspend_attempts(&mut self) {
+        let phases = self.0.iter_mut().filter_map(|chain| Some(&mut chain.attempt.as_mut()?.phase));
+        phases.filter(|phase| matches!(phase, Phase::Waiting { .. })).for_each(|phase| *phase = Phase::Suspended);
     }
 
     pub fn find_attempt(&self, predicate: impl Fn(&Attempt) -> bool) -> Option<Subaccount> {

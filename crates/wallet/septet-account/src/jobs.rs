@@ -91,6 +91,10 @@ pub(crate) struct Jobs {
     jobs: BTreeMap<JobId, (Job, u32)>,
     /// The receipts and the reads.
     queues: [Queue; 2],
+    /// The jobs whose random delay starts at the end of this step.
+    unscheduled: Vec<JobId>,
+    /// The receipts that have such a delay, until their first request.
+    delayed_receipts: BTreeSet<JobId>,
     unlocated_total: u128,
     /// The numbers of the reads of outputs that the history lacks, and of those that it has.
     read_counts: [usize; 2],
@@ -129,25 +133,44 @@ impl Jobs {
         self.jobs.get(&id).map(|(job, _)| job)
     }
 
+    pub fn count_delayed_receipts(&self) -> usize {
+        self.delayed_receipts.len()
+    }
+
+    /// The job starts after a random delay, because a process starts with requests that identify the wallet.
     pub fn load_job(&mut self, job: Job) {
+        self.insert_job(job, true);
+    }
+
+    fn insert_job(&mut self, job: Job, has_delay: bool) {
         let id = job.get_id();
         self.unlocated_total += job.get_unlocated_amount();
         job.get_count_index().inspect(|&index| self.read_counts[index] += 1);
         match self.jobs.insert(id, (job, 0)) {
             Some((previous, _)) => self.subtract_job(&previous),
+            None if has_delay => {
+                self.unscheduled.push(id);
+                self.delayed_receipts.extend(Some(id).filter(|id| !id.is_read()));
+            }
             None => _ = self.queues[usize::from(id.is_read())].waiting.insert((0, id)),
         }
     }
 
     /// Adds `job`, or replaces the one with its id.
     pub fn add_job(&mut self, step: &mut Step, job: Job) {
+        self.schedule_job(step, job, false);
+    }
+
+    /// Like [`Self::add_job`]. With `has_delay`, a new job starts after a random delay.
+    pub fn schedule_job(&mut self, step: &mut Step, job: Job, has_delay: bool) {
         step.write_working(WorkingValue::Job(job.clone()));
-        self.load_job(job);
+        self.insert_job(job, has_delay);
     }
 
     pub fn remove_job(&mut self, step: &mut Step, id: JobId) {
         if let Some((job, _)) = self.jobs.remove(&id) {
             self.subtract_job(&job);
+            self.delayed_receipts.remove(&id);
             step.delete_working(WorkingKey::Job(id));
         }
     }
@@ -157,13 +180,18 @@ impl Jobs {
         std::mem::take(self).jobs.into_values().for_each(|(job, _)| self.load_job(job));
     }
 
-    pub fn start_due_jobs(&mut self, step: &mut Step, request_ids: &mut RequestIds) {
+    pub fn start_due_jobs(&mut self, step: &mut Step, request_ids: &mut RequestIds, max_delay_ms: u32) {
+        for id in self.unscheduled.drain(..) {
+            let due_time_ms = step.draw_start_time(step.time_ms, max_delay_ms);
+            self.queues[usize::from(id.is_read())].waiting.insert((due_time_ms, id));
+        }
         for Queue { waiting, running } in &mut self.queues {
             while running.len() < MAX_RUNNING_JOBS
                 && let Some(&(due_time_ms, id)) = waiting.first()
                 && (!self.jobs.contains_key(&id) || step.poll_time(due_time_ms))
             {
                 waiting.pop_first();
+                self.delayed_receipts.remove(&id);
                 if let Some((job, _)) = self.jobs.get(&id) {
                     running.insert(request_ids.add_request(step, job.to_request()), id);
                 }

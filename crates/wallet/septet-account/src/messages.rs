@@ -76,9 +76,13 @@ pub enum Input {
     ApplyRestart(RestartCutoff),
     /// The driver has just done something that could identify the wallet, such as reading its mailbox.
     RecordAccess,
-    /// The driver has read a part of a witness at the banks. This is an access too, and an attempt that has begun before it
-    /// starts its delay again, once, and then takes a new anchor. It must precede the [`Answer::Witness`].
-    RecordWitnessRead { time_ms: u64 },
+    /// From now on the driver passes each receipt as soon as its payer has written it. The search for its position
+    /// therefore starts after a random delay, or else a relay would pair the two requests.
+    StartListening,
+    /// The driver has read the freeze list, or the paths of `positions`, at the banks. This is an access too, and an
+    /// attempt that has begun before it starts its delay again and takes a new anchor. It must precede the
+    /// [`Answer::Witness`].
+    RecordWitnessRead { time_ms: u64, positions: Vec<u64> },
     /// The result of a request. A repeated or outdated answer is harmless.
     Answer(RequestId, Answer),
 }

@@ -97,7 +97,8 @@ pub(crate) fn credit_receipt(account: &mut Account, step: &mut Step, receipt: Ve
     record_payment(account, step, (reference, time_ms, &output), content);
     let reception = Reception::Verified { commitment: output.commitment, position: None };
     step.write_index(IndexKey::Reception(sequence), &reception);
-    account.jobs.add_job(step, Job::LocateOutput { sequence, amount, receipt, excluded_positions: Vec::new() });
+    let job = Job::LocateOutput { sequence, amount, receipt, excluded_positions: Vec::new() };
+    account.jobs.schedule_job(step, job, account.is_listening);
 }
 
 /// `opening` is a note that the output commits to, which counts even if the ciphertext does not decrypt.

@@ -88,7 +88,8 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
     let instruction = payment.and_then(|payment| record_payment(account, step, &payment));
     if let Some(payee) = instruction.as_ref().and_then(Instruction::get_address) {
         let (receipt, start_time_ms) = (operation.receipt.clone(), step.time_ms);
-        account.jobs.add_job(step, Job::StoreReceipt { sequence, payee, receipt, start_time_ms });
+        // A scan runs next to a read of the mailbox, whereas any other answer follows the attempt's delay.
+        account.jobs.schedule_job(step, Job::StoreReceipt { sequence, payee, receipt, start_time_ms }, is_scan);
     }
     if is_next {
         let undo = UndoRecord { previous_head, absorbed_positions, instruction, alias };

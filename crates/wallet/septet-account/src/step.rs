@@ -52,6 +52,12 @@ impl<'a> Step<'a> {
         u64::from_le_bytes(self.generate_bytes().as_chunks().0[0]) % (u64::from(max_value) + 1)
     }
 
+    /// Returns a uniform time up to `max_delay_ms` after `event_time_ms`, for a request that a server must not link to
+    /// that event. Every request that names another person or an operation takes its first start time from here.
+    pub fn draw_start_time(&mut self, event_time_ms: u64, max_delay_ms: u32) -> u64 {
+        event_time_ms.min(self.time_ms) + self.generate_number(max_delay_ms)
+    }
+
     /// Counts a failure, and returns the time of the next try, with an exponential and randomized delay.
     pub fn schedule_retry(&mut self, failure_count: &mut u32, max_delay_ms: u64) -> u64 {
         let delay_ms = (FIRST_RETRY_DELAY_MS << (*failure_count).min(16)).min(max_delay_ms);

@@ -39,7 +39,7 @@ impl Network {
         let ask_hosts = async |hosts: MailboxClient| Ok(hosts.fetch_freeze_view(context, account, previous).await?);
         let allowance = if previous.is_some() { Duration::ZERO } else { SHARD_ALLOWANCE };
         let ask_banks =
-            async { self.record_witness_read(Box::pin(self.fetch_view_from_banks(account, previous))).await };
+            async { self.record_witness_read(&[], Box::pin(self.fetch_view_from_banks(account, previous))).await };
         let view = self.shared.read_with_fallback(allowance, ask_hosts, ask_banks).await?;
         self.lock_records().set_value(Key::FreezeView, &view);
         Ok(self.state.freeze_view.lock().insert(view.into()).clone())

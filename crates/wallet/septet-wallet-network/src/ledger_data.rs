@@ -1,6 +1,7 @@
 //! The newest anchor and the parameters, from the hosts or else from the banks.
 
-use crate::reads::{ContextQuery, is_busy};
+use crate::activity::LedgerActivity;
+use crate::reads::ContextQuery;
 use crate::witness::SUBTREE_SIZE;
 use crate::{NetworkError, Result, SharedNetwork, is_outdated, reject_response};
 use parking_lot::Mutex;
@@ -43,6 +44,7 @@ struct NewestCheckpoint {
 #[derive(Default)]
 pub(crate) struct LedgerData {
     newest: Mutex<Option<NewestCheckpoint>>,
+    activity: Mutex<LedgerActivity>,
     parameters: Mutex<Option<Arc<Parameters>>>,
     /// Held while the parameters are fetched.
     parameters_lock: tokio::sync::Mutex<()>,
@@ -64,6 +66,7 @@ impl LedgerData {
             }
             None => {}
         }
+        self.activity.lock().record_sample((&checkpoint).into());
         let signers = certified.signatures.0.keys().copied().collect();
         *newest = Some(NewestCheckpoint { checkpoint, signers, sample, growth });
     }
@@ -72,9 +75,21 @@ impl LedgerData {
         self.newest.lock().as_ref().map(|newest| newest.signers.clone()).unwrap_or_default()
     }
 
-    /// Returns whether the ledger has over 730 operations a second.
-    pub fn is_ledger_busy(&self) -> bool {
-        self.newest.lock().as_ref().is_some_and(|newest| is_busy(newest.growth.0, newest.growth.1))
+    pub fn get_activity(&self) -> LedgerActivity {
+        *self.activity.lock()
+    }
+
+    /// Continues from the samples of an earlier process, unless this one has its own.
+    pub fn restore_activity(&self, saved: Option<LedgerActivity>) {
+        let activity = &mut *self.activity.lock();
+        *activity = saved.filter(|_| *activity == LedgerActivity::default()).unwrap_or(*activity);
+    }
+
+    /// Returns whether the ledger is known to be too slow for wallets to wait for the subtrees of their new states.
+    pub fn is_ledger_slow(&self) -> bool {
+        let newest = self.newest.lock().as_ref().map(|newest| (&newest.checkpoint).into());
+        let rate = newest.and_then(|newest| self.get_activity().compute_rate(newest));
+        rate.is_some_and(|rate| 2 * rate * MAX_SUBTREE_INTERVAL_MS < SUBTREE_SIZE * 1_000)
     }
 
     /// Returns whether the ledger has filled the subtree that has note `note_count - 1`, or is about to.
@@ -112,6 +127,11 @@ impl SharedNetwork {
     /// Returns the newest checkpoint that this process has verified.
     pub fn get_checkpoint(&self) -> Option<Checkpoint> {
         self.state.ledger_data.newest.lock().as_ref().map(|newest| newest.checkpoint)
+    }
+
+    /// Returns whether that checkpoint proves the ledger to have so few operations that no delay would hide one.
+    pub fn is_ledger_quiet(&self) -> bool {
+        self.get_checkpoint().is_some_and(|newest| self.state.ledger_data.get_activity().is_quiet((&newest).into()))
     }
 
     /// Returns the first result of `ask_hosts` and `ask_banks`. The latter starts only if the hosts fail or stall.

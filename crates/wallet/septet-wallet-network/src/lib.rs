@@ -4,6 +4,7 @@
 //! [`Network::take_changes`]. A [`SharedNetwork`] has the connections and the public data, which many wallets can share.
 //! No method spawns a task, and every future can be dropped at any time.
 
+mod activity;
 mod backoff;
 mod banks;
 mod delivery;

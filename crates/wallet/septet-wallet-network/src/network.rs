@@ -20,8 +20,8 @@ pub(crate) struct WalletState {
     records: Mutex<Records>,
     saved_versions: Mutex<SavedVersions>,
     pub context_cache: ContextCache,
-    /// See [`Network::take_witness_read_time`].
-    pub witness_read_time: Mutex<Option<tokio::time::Instant>>,
+    /// See [`Network::take_witness_read`].
+    pub witness_read: Mutex<Option<(tokio::time::Instant, Vec<u64>)>>,
     pub tiles: Arc<SharedTiles>,
     pub freeze_view: Mutex<Option<Arc<FreezeView>>>,
     /// Held while the freeze view is updated.
@@ -56,7 +56,7 @@ impl Network {
             records: records.into(),
             saved_versions: Mutex::default(),
             context_cache: ContextCache::default(),
-            witness_read_time: Mutex::default(),
+            witness_read: Mutex::default(),
             tiles: Arc::default(),
             freeze_lock: Default::default(),
             outbox: Mutex::default(),

@@ -51,6 +51,8 @@ pub(crate) enum Key {
     AwaitedHost,
     /// The names of the hosts whose mailboxes the last attempt has not read to their end.
     UnreadHosts,
+    /// The checkpoints that show whether the ledger is quiet.
+    LedgerActivity,
 }
 
 impl Key {

@@ -131,6 +131,11 @@ impl SharedNetwork {
         Ok(hosts.ok_or(septet_mailbox_client::HostError::NoHost)?)
     }
 
+    /// See [`ObliviousClient::shuffle_relays`].
+    pub(crate) fn shuffle_relays(&self, min_interval: Duration) {
+        self.get_relays().inspect(|relays| relays.shuffle_relays(min_interval));
+    }
+
     /// Returns the settings' `timeout_seconds`.
     pub fn get_timeout(&self) -> Duration {
         Duration::from_secs(self.state.settings.timeout_seconds.into())
@@ -214,6 +219,7 @@ impl SharedNetwork {
         if let Some((health, relays)) = records.get_value(&Key::Health).zip(self.get_relays()) {
             relays.restore_health(health);
         }
+        self.state.ledger_data.restore_activity(records.get_value(&Key::LedgerActivity));
         self.state.ledger_data.restore_parameters(records.get_value(&Key::Parameters));
     }
 
@@ -227,6 +233,7 @@ impl SharedNetwork {
         if saved.chain.replace(get_chain_version(&committees)) != saved.chain {
             records.set_value(Key::Links, &committees.get_links());
         }
+        records.set_value(Key::LedgerActivity, &self.state.ledger_data.get_activity());
         if let Some(parameters) = self.state.ledger_data.get_parameters()
             && saved.parameters_hash.replace(parameters.hash) != saved.parameters_hash
         {

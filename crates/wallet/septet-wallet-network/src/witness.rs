@@ -97,6 +97,8 @@ impl Network {
     }
 
     pub(crate) async fn fetch_witness(&self, positions: &[u64], is_sweep: bool) -> Result<Witness> {
+        // A payment that follows its own `prefetch_witness` keeps that connection.
+        self.shared.shuffle_relays(MAX_PROOF_CONTEXT_AGE);
         let note_count = positions.iter().max().map_or(0, |position| position + 1);
         let context = self.wait_for_context(NoteCount::Secret(note_count), MAX_PROOF_CONTEXT_AGE).await?;
         let fetch_view = async { Ok(if is_sweep { None } else { Some(self.update_freeze_view(&context).await?) }) };
@@ -131,35 +133,51 @@ impl Network {
 
     /// Fetches the parts of a witness that depend on no note, which shows whether the ledger is reachable.
     ///
-    /// It uses no earlier context, which could precede a freeze that the caller already knows of.
+    /// It uses no earlier context, which could precede a freeze that the caller already knows of. Each sync
+    /// and each payment starts with it, so it also draws their relay.
     pub async fn prefetch_witness(&self) -> Result<()> {
+        self.shared.shuffle_relays(Duration::ZERO);
         let context = self.wait_for_context(NoteCount::Secret(0), Duration::ZERO).await?;
         tokio::try_join!(self.shared.fetch_parameters(&context), self.update_freeze_view(&context)).map(drop)
     }
 
-    /// Runs `read`, which asks the banks for a part of a witness that differs between wallets.
-    pub(crate) async fn record_witness_read<T>(&self, read: impl Future<Output = T>) -> T {
+    /// Runs `read`, which asks the banks for a part of a witness that differs between wallets: the paths of
+    /// `positions`, or the freeze list.
+    pub(crate) async fn record_witness_read<T>(&self, positions: &[u64], read: impl Future<Output = T>) -> T {
+        let record_read = || {
+            let last_read = &mut *self.state.witness_read.lock();
+            let mut read_positions = last_read.take().map(|(_, positions)| positions).unwrap_or_default();
+            read_positions.extend(positions);
+            *last_read = Some((Instant::now(), read_positions));
+        };
         // A host's answer can cancel the read after the banks have seen it.
-        *self.state.witness_read_time.lock() = Some(Instant::now());
+        record_read();
         let result = read.await;
-        *self.state.witness_read_time.lock() = Some(Instant::now());
+        record_read();
         result
     }
 
-    /// Returns the time of the last read of paths or of the freeze list at the banks since the previous call.
+    /// Returns the time of the last read of paths or of the freeze list at the banks since the previous call, and the
+    /// positions of all those paths.
     ///
     /// The core needs it as [`septet_account::Input::RecordWitnessRead`] before any witness.
-    pub fn take_witness_read_time(&self) -> Option<Instant> {
-        self.state.witness_read_time.lock().take()
+    pub fn take_witness_read(&self) -> Option<(Instant, Vec<u64>)> {
+        self.state.witness_read.lock().take()
     }
 
-    /// Returns the nodes in the paths of `positions`, by private reads.
-    async fn fetch_nodes_from_banks(&self, context: &Context, positions: &[u64]) -> Result<PartialNoteTree> {
+    /// Returns the nodes in the paths of `positions`, by private reads. A read that `is_routine` causes no delay.
+    async fn fetch_nodes_from_banks(
+        &self,
+        context: &Context,
+        positions: &[u64],
+        is_routine: bool,
+    ) -> Result<PartialNoteTree> {
         if positions.is_empty() {
             return Ok(PartialNoteTree::default());
         }
         let (banks, anchor) = (self.shared.create_bank_session(), context.get_checkpoint().anchor);
-        self.record_witness_read(Box::pin(banks.fetch_note_paths(&anchor, context.get_frontier(), positions))).await
+        let read = Box::pin(banks.fetch_note_paths(&anchor, context.get_frontier(), positions));
+        if is_routine { read.await } else { self.record_witness_read(positions, read).await }
     }
 
     fn get_path_nodes(&self, position: u64) -> PartialNoteTree {
@@ -183,7 +201,11 @@ impl Network {
             GetTile::for_path(context, &self.get_path_nodes(position), position).is_some_and(|tile| tile.level == 0)
         };
         let missing = Vec::from_iter(BTreeSet::from_iter(positions.iter().copied().filter(lacks_lowest_nodes)));
-        let nodes = self.fetch_nodes_from_banks(context, &missing).await?;
+        // On a slow ledger nearly every payer completes the path that it has kept, so this read marks no payment.
+        let has_nodes =
+            |&position: &u64| self.lock_records().get_value::<PartialNoteTree>(&Key::Path(position)).is_some();
+        let is_routine = self.shared.state.ledger_data.is_ledger_slow() && missing.iter().all(has_nodes);
+        let nodes = self.fetch_nodes_from_banks(context, &missing, is_routine).await?;
         missing.iter().for_each(|&position| self.store_path(position, &nodes, anchor.note_count));
         self.fetch_paths(context, positions).await
     }
@@ -200,7 +222,7 @@ impl Network {
                 |(position, nodes): &(u64, PartialNoteTree)| context.compute_leaf_witness(nodes, *position);
             let missing = known_nodes.iter().filter(|known| compute_witness(known).is_none());
             let missing = Vec::from_iter(BTreeSet::from_iter(missing.map(|(position, _)| *position)));
-            let nodes = self.fetch_nodes_from_banks(context, &missing).await?;
+            let nodes = self.fetch_nodes_from_banks(context, &missing, false).await?;
             let complete_witness =
                 |known| compute_witness(known).or_else(|| context.compute_leaf_witness(&nodes, known.0));
             let witnesses = known_nodes.iter().map(complete_witness).collect::<Option<Vec<_>>>();

@@ -5,30 +5,6 @@ use crate::{FeedCursor, Profile, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_account::{Account, Keys, Ledger, Settings, Table};
 use septet_crypto::EscrowPoint;
-use septet_ledger::Checkpoint;
-
-/// A quiet ledger gains fewer entries within [`SAMPLE_INTERVAL_MS`], which is 730 per second.
-const MIN_BUSY_ENTRY_COUNT: u64 = 3_285;
-const SAMPLE_INTERVAL_MS: u64 = 4_500;
-
-/// Tells whether a random delay would hide an operation among many others.
-#[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct LedgerActivity {
-    /// The times and the entry counts of two checkpoints that are at least [`SAMPLE_INTERVAL_MS`] apart, oldest first.
-    samples: [(u64, u64); 2],
-}
-
-impl LedgerActivity {
-    /// Records `checkpoint`, and returns whether the ledger is known to have been quiet before it.
-    ///
-    /// All entries since the older sample may be recent, so their mean rate proves nothing.
-    pub fn record_checkpoint(&mut self, &Checkpoint { time_ms, entry_count, .. }: &Checkpoint) -> bool {
-        if time_ms >= self.samples[1].0 + SAMPLE_INTERVAL_MS {
-            self.samples = [self.samples[1], (time_ms, entry_count)];
-        }
-        entry_count < self.samples[0].1 + MIN_BUSY_ENTRY_COUNT
-    }
-}
 
 /// The default is the state of a wallet that has only its seed, which may have been used before.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -52,7 +28,8 @@ pub(crate) struct DriverState {
     pub has_unread_mailbox: bool,
     /// Whether the wallet has accepted messages or made operations since it last stored a snapshot.
     pub is_snapshot_outdated: bool,
-    pub ledger_activity: LedgerActivity,
+    /// Version 0.4.0 stored the samples of the ledger's activity here.
+    pub reserved: [u64; 4],
     pub feed_end: FeedCursor,
     /// The end of the events that the user has seen.
     pub reported_cursor: FeedCursor,

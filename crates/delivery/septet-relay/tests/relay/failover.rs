@@ -109,8 +109,28 @@ async fn avoids_a_stalled_relay_in_the_next_process() {
     assert_fails_over(&client).await;
     let next_client = create_informed_client(&network, Duration::from_hours(1)).await;
     next_client.restore_health(client.get_health());
+    next_client.shuffle_relays(Duration::ZERO);
     assert_eq!(send_echo(&next_client, "new").await.unwrap(), "new");
     assert_eq!(next_client.get_statistics().sum_traffic("").request_count, 1);
+}
+
+#[tokio::test]
+async fn draws_a_relay_that_does_not_depend_on_earlier_requests() {
+    let network = Network::start().await;
+    let client = create_informed_client(&network, Duration::from_hours(1)).await;
+    send_echo(&client, "new").await.unwrap();
+    let discovery = client.get_discovery();
+    let start_process = |_| {
+        let next_client = ObliviousClient::new(discovery.clone(), RelayOptions::new(None).unwrap());
+        next_client.restore_health(client.get_health());
+        next_client.list_relays()
+    };
+    assert_eq!(std::collections::BTreeSet::from_iter((0..64).map(start_process)).len(), 2);
+    let start_payment = |_| {
+        client.shuffle_relays(Duration::ZERO);
+        client.list_relays()
+    };
+    assert_eq!(std::collections::BTreeSet::from_iter((0..64).map(start_payment)).len(), 2);
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 mod absorption;
 mod costs;
+mod delays;
 mod executor;
 mod ids;
 mod ledger;

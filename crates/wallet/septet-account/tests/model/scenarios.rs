@@ -197,7 +197,7 @@ fn delays_a_payment_once_if_its_witnesses_need_the_banks() {
         while matches!(world.messages[0].request, Request::FetchWitness { .. }) {
             witness_count += 1;
             assert!(witness_count <= 2, "the wallet repeats its delay");
-            let read = Input::RecordWitnessRead { time_ms: world.ledger.time_ms };
+            let read = Input::RecordWitnessRead { time_ms: world.ledger.time_ms, positions: Vec::new() };
             world.wallets[PAYER].inputs.extend(needs_banks.then_some(read));
             world.deliver_message(0, false);
             world.run_steps();

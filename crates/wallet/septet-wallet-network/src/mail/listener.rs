@@ -3,9 +3,8 @@
 use super::{Mail, page::Page};
 use crate::Network;
 use crate::backoff::increase_repeat_delay;
-use crate::witness::NoteCount;
+use crate::witness::{MAX_READ_CONTEXT_AGE, NoteCount};
 use futures::stream::{self, BoxStream, SelectAll, StreamExt as _};
-use septet_ledger::execution::MIN_ANCHOR_INTERVAL_MS;
 use septet_mailbox::MAX_WAIT_MS;
 use septet_mailbox_client::OwnerSession;
 use std::{collections::BTreeSet, time::Duration};
@@ -18,7 +17,7 @@ const FALLBACK_INTERVAL: Duration = Duration::from_secs(2);
 /// A relay could pair the end of a long poll with the payer's write, and so learn both addresses. A read at this interval
 /// shows it only that one of the writes since the previous read was for this client: one of 12,000 at 3,000 payments/s.
 const RELAYED_READ_INTERVAL: Duration = Duration::from_secs(4);
-/// The first poll through a relay waits this long at most for the ledger's rate.
+/// A poll through a relay waits this long at most for the ledger's rate.
 const RATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The result of one poll, and the index of its host.
@@ -68,55 +67,48 @@ impl Network {
         listener
     }
 
-    /// Returns whether the ledger has enough payments to hide one among those of [`RELAYED_READ_INTERVAL`].
-    async fn measure_is_ledger_busy(&self) -> bool {
-        let compare_contexts = async {
-            self.wait_for_context(NoteCount::Secret(0), Duration::ZERO).await?;
-            sleep(Duration::from_millis(2 * MIN_ANCHOR_INTERVAL_MS)).await;
-            self.wait_for_context(NoteCount::Secret(0), Duration::ZERO).await
-        };
-        // A relay must not get long polls by withholding the contexts.
-        !matches!(timeout(RATE_TIMEOUT, compare_contexts).await, Ok(Ok(_)))
-            || self.shared.state.ledger_data.is_ledger_busy()
+    /// Returns whether a new checkpoint proves the ledger quiet. It sends no request if the last one has shown otherwise.
+    async fn confirm_quiet_ledger(&self) -> bool {
+        if self.shared.get_checkpoint().is_some() && !self.shared.is_ledger_quiet() {
+            return false;
+        }
+        // A relay must not get long polls by withholding the context.
+        let context = timeout(RATE_TIMEOUT, self.wait_for_context(NoteCount::Secret(0), MAX_READ_CONTEXT_AGE)).await;
+        matches!(context, Ok(Ok(_))) && self.shared.is_ledger_quiet()
     }
 
     fn poll_host(&self, session: OwnerSession, is_direct: bool) -> impl stream::Stream<Item = Option<Page>> + use<> {
         let position = self.get_mailbox_record(session.get_host_name()).position;
-        stream::unfold(
-            (self.clone(), session, position, Duration::ZERO, is_direct.then_some(false)),
-            |(network, session, position, delay, is_periodic)| {
-                run_in_task(async move {
-                    let is_periodic = match is_periodic {
-                        Some(is_periodic) => is_periodic,
-                        None => network.measure_is_ledger_busy().await,
-                    };
-                    sleep(delay).await;
-                    let wait_time =
-                        if is_periodic { Duration::ZERO } else { Duration::from_millis(MAX_WAIT_MS.into()) };
-                    let start = Instant::now();
-                    let read_page = || async {
-                        let mut page = network.read_page(&session, position, wait_time).await?;
-                        network.look_up_receipts(&mut page.mail).await?;
-                        Ok(page)
-                    };
-                    let mut page = network.read_consistently(read_page).await.ok();
-                    if let Some(page) = &mut page {
-                        // A sync beside the listener may have read and acknowledged the messages after `position`.
-                        page.has_gap &=
-                            network.get_mailbox_record(&page.host).position.cursor.index <= position.cursor.index;
-                    }
-                    let delay = match &page {
-                        Some(page) if is_periodic && !page.mail.has_more => RELAYED_READ_INTERVAL,
-                        Some(page) if !page.mail.inputs.is_empty() => Duration::ZERO,
-                        Some(_) if !is_periodic && start.elapsed() > wait_time / 2 => Duration::ZERO,
-                        // A host that answers at once and has nothing for the account must not keep the wallet busy.
-                        _ => increase_repeat_delay(delay),
-                    };
-                    let position = page.as_ref().map_or(position, |page| page.position);
-                    (page, (network, session, position, delay, Some(is_periodic)))
-                })
-            },
-        )
+        stream::unfold((self.clone(), session, position, Duration::ZERO), move |(network, session, position, delay)| {
+            run_in_task(async move {
+                sleep(delay).await;
+                let is_periodic = !is_direct && !network.confirm_quiet_ledger().await;
+                let wait_time = if is_periodic { Duration::ZERO } else { Duration::from_millis(MAX_WAIT_MS.into()) };
+                let start = Instant::now();
+                let read_page = || async {
+                    let mut page = network.read_page(&session, position, wait_time).await?;
+                    network.look_up_receipts(&mut page.mail).await?;
+                    Ok(page)
+                };
+                let mut page = network.read_consistently(read_page).await.ok();
+                if let Some(page) = &mut page {
+                    // A sync beside the listener may have read and acknowledged the messages after `position`.
+                    page.has_gap &=
+                        network.get_mailbox_record(&page.host).position.cursor.index <= position.cursor.index;
+                }
+                let delay = match &page {
+                    Some(page) if is_periodic && !page.mail.has_more => RELAYED_READ_INTERVAL,
+                    // A relay that drops the responses has seen their sizes, and must not get more of them.
+                    None if is_periodic => RELAYED_READ_INTERVAL,
+                    Some(page) if !page.mail.inputs.is_empty() => Duration::ZERO,
+                    Some(_) if !is_periodic && start.elapsed() > wait_time / 2 => Duration::ZERO,
+                    // A host that answers at once and has nothing for the account must not keep the wallet busy.
+                    _ => increase_repeat_delay(delay),
+                };
+                let position = page.as_ref().map_or(position, |page| page.position);
+                (page, (network, session, position, delay))
+            })
+        })
     }
 }
 

@@ -11,7 +11,6 @@ mod notes;
 mod operations;
 mod status;
 
-pub(crate) use change::is_busy;
 pub use cohort::Cohort;
 pub use context::{Context, ContextQuery};
 pub use cover::list_windows;

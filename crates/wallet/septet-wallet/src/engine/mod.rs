@@ -54,6 +54,8 @@ pub(crate) struct Activity {
     pub has_due_reads: bool,
     /// The number of receipts that are on their way to a payee's hosts.
     pub delivery_count: usize,
+    /// The number of those that wait for the end of a random delay.
+    pub delayed_receipt_count: usize,
     /// The last failure of such a receipt.
     pub delivery_failure: Option<WalletError>,
     /// Why the wallet takes no more steps.
@@ -129,6 +131,11 @@ impl Engine {
 
     fn to_time_ms(&self, instant: Instant) -> u64 {
         self.clock_origin.1 + instant.duration_since(self.clock_origin.0).as_millis() as u64
+    }
+
+    /// Returns the longest random delay, which is 0 on a quiet ledger.
+    pub fn get_max_delay_ms(&self) -> u32 {
+        if self.network.get_shared().is_ledger_quiet() { 0 } else { self.options.settings.max_delay_ms }
     }
 
     pub fn report_progress(&self, activity: &'static str, completed: u64, total: u64) {

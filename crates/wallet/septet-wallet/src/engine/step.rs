@@ -202,8 +202,8 @@ impl Store {
         let restarts = engine.network.list_restarts().into_iter();
         let restarts = restarts.filter(|restart| restart.number > account.get_restart_count());
         let mut inputs: Vec<_> = restarts.map(Input::ApplyRestart).collect();
-        let read_time = engine.network.take_witness_read_time();
-        inputs.extend(read_time.map(|time| Input::RecordWitnessRead { time_ms: engine.to_time_ms(time) }));
+        let to_input = |(time, positions)| Input::RecordWitnessRead { time_ms: engine.to_time_ms(time), positions };
+        inputs.extend(engine.network.take_witness_read().map(to_input));
         if !std::mem::replace(&mut self.is_online, true) {
             inputs.extend(std::mem::take(&mut self.state.may_be_copy).then_some(Input::RecordCopy));
             for (key, value) in self.records.list_records(Partition::UNWATCHED_REQUESTS)? {
@@ -215,10 +215,8 @@ impl Store {
     }
 
     fn write_step(&mut self, engine: &Engine, mut writes: Vec<Write>, saved_state: DriverState) -> Result<()> {
-        // The samples and the network layer's records are hints, which wait for the next write.
-        if writes.is_empty()
-            && self.state == (DriverState { ledger_activity: self.state.ledger_activity, ..saved_state })
-        {
+        // The network layer's records are hints, which wait for the next write.
+        if writes.is_empty() && self.state == saved_state {
             return Ok(());
         }
         writes.push(self.state.to_write());
@@ -243,9 +241,7 @@ impl Store {
             self.records.write_records(writes)?;
             return Ok(septet_account::Output::default());
         };
-        let checkpoint = engine.network.get_shared().get_checkpoint();
-        let is_quiet = checkpoint.is_some_and(|checkpoint| self.state.ledger_activity.record_checkpoint(&checkpoint));
-        account.set_max_delay(if is_quiet { 0 } else { engine.options.settings.max_delay_ms });
+        account.set_max_delay(engine.get_max_delay_ms());
         let lacks_sweep_circuit = engine.network.get_shared().lacks_sweep_circuit();
         account.set_can_sweep(engine.options.settings.can_sweep && !lacks_sweep_circuit);
         let mut all_inputs = self.list_leading_inputs(engine, &account, &mut writes)?;
@@ -341,7 +337,8 @@ impl Store {
             activity.attempt_count = self.account.as_ref().map_or(0, |account| account.get_balance().attempt_count);
             activity.is_revoking = self.account.as_ref().is_some_and(|account| account.get_balance().is_revoking);
             activity.has_due_reads = self.account.as_ref().is_some_and(Account::has_due_reads);
-            activity.delivery_count = delivery_count;
+            activity.delayed_receipt_count = self.account.as_ref().map_or(0, Account::count_delayed_receipts);
+            activity.delivery_count = delivery_count + activity.delayed_receipt_count;
             activity.delivery_failure = summary.delivery_failure.or(activity.delivery_failure.take());
         });
         replies.into_iter().for_each(|reply| reply(Ok(())));

@@ -44,10 +44,8 @@ impl Options {
     }
 
     /// Returns the options of a shop, which also absorbs its sales in sweeps, with a second and larger proving key.
-    ///
-    /// Its delays are short, because it reads its mailboxes and the banks all the time, and so no read marks an operation.
     pub fn for_shop() -> Self {
-        Self { settings: Settings { can_sweep: true, max_delay_ms: 500, ..Self::for_batch().settings }, prover: None }
+        Self { settings: Settings { can_sweep: true, ..Self::for_batch().settings }, prover: None }
     }
 }
 

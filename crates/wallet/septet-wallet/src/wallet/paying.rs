@@ -319,8 +319,11 @@ impl Wallet {
     }
 
     /// Waits up to `max_duration` for the receipts that are on their way to payees' hosts, and returns whether all have
-    /// ended. Every later sync retries those that have not arrived.
+    /// ended. Every later sync retries those that have not arrived. A receipt's random delay does not count.
     pub async fn wait_for_deliveries(&self, max_duration: Duration) -> bool {
+        let max_delay = Duration::from_millis(self.engine.options.settings.max_delay_ms.into());
+        let wait = self.engine.wait_until(u64::MAX, |activity, _| activity.delayed_receipt_count == 0);
+        tokio::time::timeout(max_delay, wait).await.ok();
         let wait = self.engine.wait_until(u64::MAX, |activity, _| activity.delivery_count == 0);
         matches!(tokio::time::timeout(max_duration, wait).await, Ok(Ok(())))
     }

@@ -52,11 +52,9 @@ impl Wallet {
     ) -> Result<RequestSearch> {
         self.load_core().await?;
         let apply = |draft: &mut Draft<'_>, (deliveries, cursor): (Vec<_>, _)| {
-            let (state, checkpoint) = (&mut draft.store.state, draft.engine.network.get_shared().get_checkpoint());
-            state.is_snapshot_outdated |= !deliveries.is_empty();
+            draft.store.state.is_snapshot_outdated |= !deliveries.is_empty();
             draft.inputs.extend(deliveries.into_iter().map(|delivery| Input::Receive(Box::new(delivery))));
-            let is_ledger_quiet = checkpoint.is_some_and(|newest| state.ledger_activity.record_checkpoint(&newest));
-            Ok(RequestSearch { cursor, is_ledger_quiet })
+            Ok(RequestSearch { cursor, is_ledger_quiet: draft.engine.network.get_shared().is_ledger_quiet() })
         };
         self.apply_read(|| self.engine.network.search_requests(cursor, &list_tags), apply).await
     }

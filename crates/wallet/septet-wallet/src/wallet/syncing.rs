@@ -6,7 +6,7 @@ use crate::{Result, WalletError};
 use septet_account::{Account, ImportedNoteStatus, Input, PaymentRequest};
 use septet_wallet_network::Mail;
 use std::{convert::Infallible, time::Duration};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 /// The pause of a listening wallet after a failure.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
@@ -135,6 +135,7 @@ impl Wallet {
                 let mail = listener.wait_for_mail().await;
                 let accept = move |draft: &mut Draft<'_>| {
                     draft.require_restart_time(restart_time_ms)?;
+                    draft.inputs.push(Input::StartListening);
                     Ok(draft.accept_mail(mail))
                 };
                 match self.engine.run_command(Vec::new(), accept).await {
@@ -317,7 +318,9 @@ impl Wallet {
     pub async fn complete_pending_work(&self) -> Result<()> {
         let (engine, failure_count) = (&self.engine, self.engine.get_failure_count());
         let complete_operations = async {
-            engine.wait_until(failure_count, |_, status| status.pending_count == 0 && status.is_ready()).await?;
+            // The tiles of the received notes identify the wallet to its hosts, so they must not follow a payment.
+            let wait = engine.wait_until(failure_count, |_, status| status.pending_count == 0 && status.is_ready());
+            tokio::join!(wait, self.complete_note_paths()).0?;
             let absorb_notes = |draft: &mut Draft<'_>| {
                 draft.absorb_notes();
                 Ok(())
@@ -331,7 +334,7 @@ impl Wallet {
             timeout(self.get_background_timeout(), self.update_hosts()).await.ok();
         };
         let (result, ()) = tokio::join!(complete_operations, use_hosts);
-        tokio::join!(self.complete_note_paths(), self.wait_for_deliveries(self.get_delivery_timeout()));
+        self.wait_for_deliveries(self.get_delivery_timeout()).await;
         match result {
             // The status shows a freeze, and a wallet without a circuit still receives.
             Err(WalletError::Frozen | WalletError::UnsupportedCircuit(_)) => Ok(()),
@@ -382,11 +385,15 @@ impl Wallet {
             self.poll_mailboxes(is_direct).await
         };
         let sync_periodically = async {
+            let mut start = Instant::now();
             let mut result = self.run_sync(SyncOptions::default(), true).await;
             loop {
                 let has_failed = result.is_err();
                 report_sync(result);
-                sleep(if has_failed { RETRY_INTERVAL } else { LISTENER_SYNC_INTERVAL }).await;
+                // The end of a sync can be the time of a repeated receipt, so the next one does not depend on it.
+                sleep_until(if has_failed { Instant::now() + RETRY_INTERVAL } else { start + LISTENER_SYNC_INTERVAL })
+                    .await;
+                start = Instant::now();
                 result = if has_failed {
                     self.run_sync(SyncOptions::default(), true).await
                 } else {
@@ -421,7 +428,18 @@ impl Wallet {
     }
 
     async fn update_hosts(&self) -> Result<()> {
-        tokio::join!(self.store_snapshot(), self.engine.network.retry_deliveries()).0
+        let retry_deliveries = async {
+            if self.engine.network.count_pending_deliveries() > 0 {
+                self.wait_for_random_delay().await;
+                self.engine.network.retry_deliveries().await;
+            }
+        };
+        tokio::join!(self.store_snapshot(), retry_deliveries).0
+    }
+
+    /// Separates a write to another person's mailbox from the requests that name this wallet's own.
+    async fn wait_for_random_delay(&self) {
+        sleep(Duration::from_millis(rand::random_range(0..=self.engine.get_max_delay_ms()).into())).await;
     }
 
     /// Fetches the lowest nodes in the paths of the received notes, whose times the account's hosts know anyway.
