@@ -36,3 +36,4 @@ whose freeze ends within the hour. We did not build that, because it needs two p
 
 The wallet of account states had lost one part of the fix, and missed a freeze that began and ended between two commands. An attempt now stores the version of the freeze list, and when it has expired the wallet asks the banks for the changes since.
 If they no longer have all of them, it assumes a freeze. `refuses_a_withdrawal_after_an_unseen_freeze` is the test.
+That version is a host's claim, so a false one can make the wallet miss a freeze that has ended, or assume one.

@@ -52,10 +52,21 @@ impl MailboxClient {
         request: &R,
         verify_response: impl Fn(R::Response) -> Result<T, MailboxError>,
     ) -> Result<T, HostError> {
+        Ok(self.find_supplier(hosts, request, verify_response).await?.0)
+    }
+
+    /// Like [`Self::ask_hosts`], and also returns the name of that host.
+    async fn find_supplier<R: HostRequest, T>(
+        &self,
+        hosts: &[String],
+        request: &R,
+        verify_response: impl Fn(R::Response) -> Result<T, MailboxError>,
+    ) -> Result<(T, String), HostError> {
         let accept_response = |destination: &Destination, response| {
             let Destination::Host(host) = destination else { unreachable!("every destination is a host") };
             let response = decode_response::<R>(host, response)?;
-            verify_response(response).map_err(|error| HostError::from_invalid_response(host, error))
+            let result = verify_response(response).map_err(|error| HostError::from_invalid_response(host, error))?;
+            Ok((result, host.clone()))
         };
         let destinations = Vec::from_iter(hosts.iter().cloned().map(Destination::Host));
         let result = self.relays.send_to_any(&destinations, &encode_request(request), accept_response).await;
@@ -278,16 +289,50 @@ impl MailboxClient {
     }
 
     /// Returns the shard of `account` under the freeze root of `context`. It sends nothing if `previous` has that root.
+    ///
+    /// Any host may get the version of `previous`, so a wallet uses [`Self::update_freeze_view`].
     pub async fn fetch_freeze_view(
         &self,
         context: &Context,
         account: &AccountId,
         previous: Option<&FreezeView>,
     ) -> Result<FreezeView, HostError> {
-        let root = context.get_checkpoint().freeze_root;
-        if let Some(view) = previous.filter(|view| view.root == root) {
-            return Ok(view.clone());
+        match previous.filter(|view| view.root == context.get_checkpoint().freeze_root) {
+            Some(view) => Ok(view.clone()),
+            None => Ok(self.read_freeze_view(&self.shuffle_hosts(), context, account, previous).await?.0),
         }
+    }
+
+    /// Returns the shard of `account` under the freeze root of `context`, and the name of the host that has supplied it.
+    ///
+    /// No root certifies a view's version, so the `supplier` of `previous` can have chosen one that identifies the wallet.
+    /// Only other hosts therefore get it. If they fail, the read starts from the empty list.
+    pub async fn update_freeze_view(
+        &self,
+        context: &Context,
+        account: &AccountId,
+        previous: Option<&FreezeView>,
+        supplier: Option<&str>,
+    ) -> Result<(FreezeView, String), HostError> {
+        let hosts = self.shuffle_hosts();
+        let other_hosts = Vec::from_iter(hosts.iter().filter(|host| Some(host.as_str()) != supplier).cloned());
+        if previous.is_some()
+            && other_hosts.iter().any(|host| !self.is_suspected(host))
+            && let Ok(result) = self.read_freeze_view(&other_hosts, context, account, previous).await
+        {
+            return Ok(result);
+        }
+        self.read_freeze_view(&hosts, context, account, previous.filter(|_| supplier.is_none())).await
+    }
+
+    async fn read_freeze_view(
+        &self,
+        hosts: &[String],
+        context: &Context,
+        account: &AccountId,
+        previous: Option<&FreezeView>,
+    ) -> Result<(FreezeView, String), HostError> {
+        let (root, client) = (context.get_checkpoint().freeze_root, &self.allow_slow_response(Duration::ZERO));
         let request = GetFreezeChanges { root, since_version: previous.map_or(0, |view| view.version) };
         let verify_summary = |update: septet_crypto::FreezeUpdate| {
             if update.summary.compute_root() == root {
@@ -296,15 +341,14 @@ impl MailboxClient {
                 Err(MailboxError::Uncertified("freeze summary"))
             }
         };
-        let update =
-            self.allow_slow_response(Duration::ZERO).ask_hosts(&self.shuffle_hosts(), &request, verify_summary).await?;
+        let (update, supplier) = client.find_supplier(hosts, &request, verify_summary).await?;
         if let Some(view) = FreezeView::from_update(root, account, previous, &update) {
-            return Ok(view);
+            return Ok((view, supplier));
         }
         let fetch_shards = |account_count| async move {
             let request = GetFreezeShards::for_account(root, account, account_count);
             let verify_excerpt = |excerpt| FreezeView::from_excerpt(&request, account, &excerpt);
-            self.allow_slow_response(Duration::ZERO).ask_hosts(&self.shuffle_hosts(), &request, verify_excerpt).await
+            client.find_supplier(hosts, &request, verify_excerpt).await
         };
         // The group is too large if the list is uneven, or if the host has understated the number of accounts.
         match fetch_shards(update.summary.account_count).await {

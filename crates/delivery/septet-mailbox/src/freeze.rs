@@ -51,7 +51,8 @@ pub struct FreezeView {
     pub witness: Option<FreezeWitness>,
     /// The account's floor and seized amount, if it has a hold leaf.
     pub held: Option<HeldAmounts>,
-    /// The host's claim of the list's version. A false one only makes the next update download the shard.
+    /// The host's claim of the list's version. A false one makes the next update download the shard, and would
+    /// identify the wallet to that host.
     pub version: u64,
     slots: ShardSlots,
 }

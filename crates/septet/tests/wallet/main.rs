@@ -12,6 +12,7 @@ mod faults;
 mod freezes;
 mod gateway;
 mod holds;
+mod links;
 mod lost_blocks;
 mod network;
 mod old_copies;

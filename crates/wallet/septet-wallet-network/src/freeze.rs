@@ -35,13 +35,23 @@ impl Network {
         if let Some(view) = previous.clone().filter(|view| view.root == context.get_checkpoint().freeze_root) {
             return Ok(view);
         }
-        let (account, previous) = (&self.state.keys.get_address().account_id, previous.as_deref());
-        let ask_hosts = async |hosts: MailboxClient| Ok(hosts.fetch_freeze_view(context, account, previous).await?);
+        // Version 0.4.0 did not record the supplier, so no host may get the version of its view.
+        let supplier = self.lock_records().get_value::<Option<String>>(&Key::FreezeSupplier);
+        let (account, previous) =
+            (&self.state.keys.get_address().account_id, supplier.as_ref().and(previous.as_deref()));
+        let ask_hosts = async |hosts: MailboxClient| {
+            let supplier = supplier.as_ref().and_then(Option::as_deref);
+            let (view, supplier) = hosts.update_freeze_view(context, account, previous, supplier).await?;
+            Ok((view, Some(supplier)))
+        };
         let allowance = if previous.is_some() { Duration::ZERO } else { SHARD_ALLOWANCE };
-        let ask_banks =
-            async { self.record_witness_read(&[], Box::pin(self.fetch_view_from_banks(account, previous))).await };
-        let view = self.shared.read_with_fallback(allowance, ask_hosts, ask_banks).await?;
-        self.lock_records().set_value(Key::FreezeView, &view);
+        let ask_banks = async {
+            Ok((self.record_witness_read(&[], Box::pin(self.fetch_view_from_banks(account, previous))).await?, None))
+        };
+        let (view, supplier) = self.shared.read_with_fallback(allowance, ask_hosts, ask_banks).await?;
+        let records = &mut *self.lock_records();
+        records.set_value(Key::FreezeView, &view);
+        records.set_value(Key::FreezeSupplier, &supplier);
         Ok(self.state.freeze_view.lock().insert(view.into()).clone())
     }
 

@@ -7,6 +7,7 @@
 mod activity;
 mod backoff;
 mod banks;
+mod decoys;
 mod delivery;
 mod error;
 mod freeze;

@@ -10,7 +10,7 @@ use septet_api::ErrorCode;
 use septet_crypto::{Nullifier, decode, encode};
 use septet_ledger::execution::list_outputs;
 use septet_ledger::view::CommittedOperation;
-use septet_ledger::{CurrentCommittee, Operation, PaymentReference, ProvenOperation, Sequence};
+use septet_ledger::{AccountKind, CurrentCommittee, Operation, PaymentReference, ProvenOperation, Sequence};
 use septet_mailbox::{Context, NoteLocation, Receipt};
 use septet_mailbox_client::MailboxClient;
 use septet_proof::Proof;
@@ -83,6 +83,13 @@ impl Network {
             let context = self.wait_for_subtree(NoteCount::Public, get_note_count(&receipt.committed)).await?;
             Ok::<_, NetworkError>((self.locate_leaf(&context, &receipt.committed, 0, None, &[]).await?, context))
         });
+        if let Operation::Account(body) = &receipt.committed.operation
+            && matches!(body.kind, AccountKind::Private { withdrawal: Some(_), .. })
+        {
+            let ((), result) = tokio::join!(self.store_decoy_receipt(body.transition.state_nullifier), locate);
+            let (position, context) = result?;
+            return convert_operation(&receipt, position, &*self.shared.fetch_parameters(&context).await?);
+        }
         // The payee needs no position, so its receipt leaves at once. The core's own request completes the delivery.
         let (position, context) = tokio::select! {
             biased;

@@ -53,6 +53,8 @@ pub(crate) enum Key {
     UnreadHosts,
     /// The checkpoints that show whether the ledger is quiet.
     LedgerActivity,
+    /// The name of the host that has supplied [`Self::FreezeView`], or `None` if the banks have.
+    FreezeSupplier,
 }
 
 impl Key {

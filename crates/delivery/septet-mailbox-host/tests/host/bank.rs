@@ -97,7 +97,8 @@ impl MockLedger {
         let (previous, note_count) = (self.get_checkpoint(), self.frontier.note_count());
         let time_ms = get_time_ms().max(previous.time_ms + 1);
         let anchor = Anchor { time_ms, root: self.frontier.compute_root(), note_count };
-        let checkpoint = Checkpoint { time_ms, anchor, note_count, freeze_root: self.freeze_tree.root(), ..previous };
+        let (entry_count, freeze_root) = (note_count / 2, self.freeze_tree.root());
+        let checkpoint = Checkpoint { time_ms, anchor, entry_count, note_count, freeze_root, ..previous };
         self.status.certified_checkpoint = certify_checkpoint(checkpoint);
     }
 

@@ -331,8 +331,6 @@ async fn makes_no_long_poll_through_a_relay_on_a_busy_ledger() {
     let (mut network, _) = start_network().await;
     let [payer, payee] = [1, 2].map(|byte| open_wallet(&network, byte, &Records::new()));
     payee.prefetch_witness().await.unwrap();
-    // The wallet takes the rate from two checkpoints that are at least this far apart.
-    tokio::time::sleep(Duration::from_millis(septet_ledger::execution::MIN_ANCHOR_INTERVAL_MS)).await;
     network.ledger.send_modify(|ledger| ledger.append_block(9..65_536, &[]));
     network.wait_for_context().await;
 

@@ -117,7 +117,7 @@ async fn avoids_a_stalled_relay_in_the_next_process() {
 #[tokio::test]
 async fn draws_a_relay_that_does_not_depend_on_earlier_requests() {
     let network = Network::start().await;
-    let client = create_informed_client(&network, Duration::from_hours(1)).await;
+    let client = network.create_client("second");
     send_echo(&client, "new").await.unwrap();
     let discovery = client.get_discovery();
     let start_process = |_| {

@@ -3,7 +3,7 @@
 use super::{Mail, page::Page};
 use crate::Network;
 use crate::backoff::increase_repeat_delay;
-use crate::witness::{MAX_READ_CONTEXT_AGE, NoteCount};
+use crate::witness::NoteCount;
 use futures::stream::{self, BoxStream, SelectAll, StreamExt as _};
 use septet_mailbox::MAX_WAIT_MS;
 use septet_mailbox_client::OwnerSession;
@@ -73,7 +73,7 @@ impl Network {
             return false;
         }
         // A relay must not get long polls by withholding the context.
-        let context = timeout(RATE_TIMEOUT, self.wait_for_context(NoteCount::Secret(0), MAX_READ_CONTEXT_AGE)).await;
+        let context = timeout(RATE_TIMEOUT, self.wait_for_context(NoteCount::Secret(0), Duration::ZERO)).await;
         matches!(context, Ok(Ok(_))) && self.shared.is_ledger_quiet()
     }
 

@@ -10,7 +10,10 @@ use std::{ops::Range, time::Duration};
 /// The time that a bank may need to load one operation of a window.
 const ROW_ALLOWANCE: Duration = Duration::from_micros(40);
 /// The shares of this many operations fit one selection of any window.
-const MAX_OPERATIONS_PER_SELECTION: usize = MAX_SELECTION_BITS / WINDOW_SIZE as usize;
+const MAX_OPERATIONS_PER_SELECTION: usize =
+    MAX_SELECTION_BITS / WINDOW_SIZE as usize / SHARE_COUNT_STEP * SHARE_COUNT_STEP;
+/// Each selection has a multiple of this many shares, so that banks cannot count the operations in a cover.
+const SHARE_COUNT_STEP: usize = 8;
 /// A worker scans this many tables at a time.
 const MAX_CONCURRENT_COVERS: usize = 4;
 
@@ -20,8 +23,9 @@ fn select_rows(window: Range<u64>, positions: &[u64], row_set: RowSet) -> Select
     let get_offset =
         |position: &u64| if window.contains(position) { position - window.start } else { position % WINDOW_SIZE };
     let row_count = (window.end - window.start).div_ceil(2) as usize;
+    let padded_positions = positions.iter().cycle().take(positions.len().next_multiple_of(SHARE_COUNT_STEP));
     Selection {
-        row_indexes: positions.iter().map(|position| get_offset(position) as usize / 2).collect(),
+        row_indexes: padded_positions.map(|position| get_offset(position) as usize / 2).collect(),
         table: Table::Operations { positions: window },
         row_count,
         allowance: ROW_ALLOWANCE * row_count as u32,

@@ -3,7 +3,7 @@
 use super::Engine;
 use crate::{Result, WalletError};
 use septet_account::{Answer, ProofTask, Request, RequestId};
-use septet_proof::{Proof, ProvingKey};
+use septet_proof::{AccountMode, Proof, ProvingKey};
 use std::{sync::Arc, time::Duration};
 use tokio::{task::JoinSet, time::Instant};
 
@@ -87,6 +87,11 @@ impl RunningRequests {
 impl Engine {
     async fn answer_request(self: &Arc<Self>, request: Request) -> Result<Answer> {
         match request {
+            Request::Prove(ProofTask::Account(task)) if matches!(task.0.mode, AccountMode::Private { withdrawal_amount, .. } if withdrawal_amount.0 > 0) =>
+            {
+                let store_decoy = self.network.store_decoy_notice(task.0.transition.state_nullifier);
+                tokio::join!(store_decoy, self.prove(ProofTask::Account(task))).1.map(Answer::Proof)
+            }
             Request::Prove(task) => self.prove(task).await.map(Answer::Proof),
             Request::ImportFirstCircuit => self.answer_import().await,
             Request::FetchWitness { positions, is_sweep } if self.options.prover.is_none() => {

@@ -1,0 +1,139 @@
+//! What one relay or one mailbox host can use to link a wallet's requests.
+
+use crate::common::wait_until;
+use crate::gateway::{HostBehavior, HostRequest};
+use crate::network::Network;
+use crate::sessions::WITHDRAW;
+use crate::user::User;
+use septet_crypto::AccountId;
+use septet_ledger::AccountKind;
+use septet_mailbox::{GetFreezeChanges, HostRequest as _, OwnerCommand, OwnerRequest, WriteMessage};
+use septet_wallet::{Options, SyncOptions};
+use std::collections::BTreeSet;
+use std::process::Stdio;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn writes_the_same_sizes_for_a_withdrawal_as_for_a_payment() {
+    let network = Network::start().await;
+    let (user, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
+    let list_write_sizes = async |arguments: &[&str]| {
+        user.gateways.take_host_requests();
+        user.run_command(arguments).await;
+        let requests = user.gateways.take_host_requests().into_iter();
+        BTreeSet::from_iter(requests.filter(|request| request.path == WriteMessage::PATH).map(|write| write.body.len()))
+    };
+    let payment_sizes = list_write_sizes(&["pay", &payee.create_request("1", "").await]).await;
+    assert_eq!(payment_sizes.len(), 2);
+    assert_eq!(list_write_sizes(&WITHDRAW).await, payment_sizes);
+}
+
+/// Only `host-1` answers, so it supplies each version of the list, which it could choose.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn returns_no_freeze_version_to_the_host_that_supplied_it() {
+    let network = Network::start().await;
+    let user = User::create(&network, 0).await;
+    user.gateways.set_host_policy(|request| match (&*request.path, &*request.host_name) {
+        (GetFreezeChanges::PATH, "host-2") => HostBehavior::Fail,
+        _ => HostBehavior::Forward,
+    });
+    let (mut is_supplier, mut account_number) = (false, 0);
+    // The banks supply the list instead if the host is late.
+    wait_until("the host has supplied two lists in a row", async || {
+        account_number += 1;
+        network.freeze_accounts([AccountId(account_number.into())]).await;
+        network.wait_for_freeze_root().await;
+        user.gateways.take_host_requests();
+        user.gateways.take_exchanges();
+        user.sync_balance().await;
+        let mut reads = user.gateways.take_host_requests();
+        reads.retain(|request| (&*request.path, &*request.host_name) == (GetFreezeChanges::PATH, "host-1"));
+        let versions =
+            Vec::from_iter(reads.iter().map(|read| GetFreezeChanges::from_bytes(&read.body).unwrap().since_version));
+        assert!(!is_supplier || versions.iter().all(|&version| version == 0), "host-1 has received {versions:?}");
+        let mut tables = user.gateways.take_exchanges().into_iter().flat_map(|exchange| exchange.list_tables());
+        let has_asked_banks = tables.any(|table| format!("{table:?}").starts_with("Freeze"));
+        let has_supplied = !versions.is_empty() && !has_asked_banks;
+        std::mem::replace(&mut is_supplier, has_supplied) && has_supplied
+    })
+    .await;
+}
+
+/// The ledger gains nothing while the command starts, as in a stall.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn waits_without_long_polls_after_recent_payments() {
+    let network = Network::start().await;
+    let user = User::create(&network, 0).await;
+    network.commit_outputs(&[None; 300]).await;
+    network.wait_for_anchor().await;
+    network.wait_for_new_anchor().await;
+    let (sender, mut wait_times_ms) = tokio::sync::mpsc::unbounded_channel();
+    user.gateways.set_host_policy(move |request| {
+        if request.path == OwnerRequest::PATH
+            && let OwnerCommand::Read { wait_ms, .. } = OwnerRequest::from_bytes(&request.body).unwrap().command
+        {
+            sender.send(wait_ms).ok();
+        }
+        HostBehavior::Forward
+    });
+    let mut command = user.create_command(&["request", "--amount", "10", "--wait"]);
+    let _process = command.stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap();
+    for _ in 0..4 {
+        let wait_ms = tokio::time::timeout(crate::common::TIMEOUT, wait_times_ms.recv()).await.unwrap();
+        assert_eq!(wait_ms, Some(0));
+    }
+}
+
+fn is_update(request: &HostRequest) -> bool {
+    request.path == OwnerRequest::PATH
+        && matches!(OwnerRequest::from_bytes(&request.body).unwrap().command, OwnerCommand::Update { .. })
+}
+
+/// The wallet's delay is days long, so any write during the test is one without a delay.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn delays_the_second_copy_of_a_receipt() {
+    let network = Network::start().await;
+    let (user, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
+    user.gateways.set_host_policy(|request| match (&*request.path, &*request.host_name) {
+        (WriteMessage::PATH, "host-1") => HostBehavior::Fail,
+        _ => HostBehavior::Forward,
+    });
+    user.run_command(&["pay", &payee.create_request("1", "").await]).await;
+    network.commit_outputs(&[None; 300]).await;
+    network.wait_for_anchor().await;
+    network.wait_for_new_anchor().await;
+    user.gateways.set_host_policy(|_| HostBehavior::Forward);
+    user.gateways.take_host_requests();
+
+    let mut options = Options::default();
+    options.settings.max_delay_ms = u32::MAX;
+    let (wallet, mut requests) = (user.open_with_options(options), Vec::new());
+    let wait_for_update = async {
+        wait_until("the wallet stores a snapshot", async || {
+            requests.extend(user.gateways.take_host_requests());
+            requests.iter().any(is_update)
+        })
+        .await;
+        network.wait_for_new_anchor().await;
+    };
+    tokio::select! {
+        result = wallet.sync(SyncOptions::default()) => result.unwrap(),
+        () = wait_for_update => {}
+    }
+    requests.extend(user.gateways.take_host_requests());
+    assert!(requests.iter().all(|request| request.path != WriteMessage::PATH), "the receipt has no delay");
+}
+
+#[test]
+fn has_the_default_delay_in_a_shop() {
+    assert_eq!(Options::for_shop().settings.max_delay_ms, Options::default().settings.max_delay_ms);
+}
+
+/// A host knows that the mailbox is new, and the ledger has few openings at that time.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "one command has read the mailbox and opened the account")]
+async fn known_issue_first_read_of_a_mailbox_is_far_from_the_opening() {
+    let user = User::create(&Network::start().await, 1_000).await;
+    let has_read = user.gateways.take_host_requests().iter().any(|request| request.path == OwnerRequest::PATH);
+    let has_opened = user.gateways.take_bodies().iter().any(|body| matches!(body.kind, AccountKind::Opening { .. }));
+    assert!(!(has_read && has_opened), "one command has read the mailbox and opened the account");
+}
