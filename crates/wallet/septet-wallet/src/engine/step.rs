@@ -145,7 +145,8 @@ impl Store {
         let operations = match answer {
             Answer::Committed(operation) => std::slice::from_ref(&**operation),
             Answer::Operations { operations, .. } => operations,
-            Answer::Witness(witness) => {
+            // A sweep's witness has no leaf of the freeze list, whether or not the account is frozen.
+            Answer::Witness(witness) if witness.freeze_version.is_some() => {
                 self.state.is_frozen = witness.freeze_witness.is_none();
                 self.has_frozen_witness = self.state.is_frozen;
                 return;
