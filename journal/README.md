@@ -70,6 +70,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [final-measurements](final-measurements.md) | Measured results for slow links, overload, shops, payrolls and court orders, with the misses. |
 | [http-limits](http-limits.md) | The HTTP server's limits on memory and connections. |
 | [oblivious-transport](oblivious-transport.md) | Relays, their cost, and the gateways' keys. |
+| [mailbox-coverage](mailbox-coverage.md) | How a wallet knows which payments its mail covers. |
 | [mailbox-host](mailbox-host.md) | How a mailbox host stores messages and serves the ledger's data. |
 | [mailbox-slow-hosts](mailbox-slow-hosts.md) | How long a sync waits for a slow or lagging host, and what it reports without that host. |
 

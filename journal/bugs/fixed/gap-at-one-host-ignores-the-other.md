@@ -10,6 +10,6 @@ A restore did the same if the only host that answered had no snapshot. The check
 **Fix.** While every page has a gap, the sync waits for half of its timeout. A gap at one host is provisional, and the wallet stores the name of the other host, whose next complete read clears it or confirms it, in a sync or in a listener.
 That host gets no new snapshot until then, which would hide a loss of its own. Only the two current hosts count, because a former host lacks the newer messages. A cleared gap also makes the wallet store its snapshot again; before, an erased host kept showing its gap until the next payment.
 
-**What remains.** A snapshot does not distinguish a provisional gap, so a copy that merges one from that time reports lost messages until it scans. It cannot tell whether the other host was erased in between.
+[Positions](../../mailbox-coverage.md) have since replaced the awaited host, also in snapshots.
 
-**Tests.** `waits_for_a_slow_host_if_the_other_has_a_gap`, `keeps_a_gap_provisional_until_the_other_host_answers`, `requires_a_snapshot_of_the_other_host_after_a_restore_from_an_empty_mailbox` and `reports_a_provisional_gap_until_it_is_cleared`.
+**Tests.** `waits_for_a_slow_host_if_the_other_has_a_gap`, `keeps_a_gap_provisional_until_the_other_host_answers` and `requires_a_snapshot_of_the_other_host_after_a_restore_from_an_empty_mailbox`.

@@ -17,7 +17,7 @@ use septet_mailbox::{
 use septet_oblivious::{Destination, RequestOptions, get_time_ms};
 use tokio::time::{Instant, sleep_until, timeout};
 
-use crate::{HostError, MailboxClient, decode_response, encode_request};
+use crate::{HostError, MailboxClient, decode_response, directory::read_directory_version, encode_request};
 
 /// A read gives up after this many hosts, so that an overload of all does not multiply it further.
 const MAX_ASKED_HOSTS: usize = 4;
@@ -32,6 +32,8 @@ const MAX_CONTEXT_AGE_MS: u64 = 2_500;
 /// A host gets this many hedge delays for a filter, as for a page of a mailbox.
 const FILTER_TIMEOUT_FACTOR: u32 = 12;
 const FILTER_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// A context waits this many hedge delays for a newer directory. A later read or write of a mailbox waits longer.
+const DIRECTORY_TIMEOUT_FACTOR: u32 = 4;
 /// The search for a note ends after this many tiles.
 const MAX_SEARCHED_TILES: usize = 16;
 
@@ -64,16 +66,22 @@ impl MailboxClient {
     ) -> Result<(T, String), HostError> {
         let accept_response = |destination: &Destination, response| {
             let Destination::Host(host) = destination else { unreachable!("every destination is a host") };
-            let response = decode_response::<R>(host, response)?;
-            let result = verify_response(response).map_err(|error| HostError::from_invalid_response(host, error))?;
-            Ok((result, host.clone()))
+            let (version, response) = (read_directory_version(&response), decode_response::<R>(host, response)?);
+            let value = verify_response(response).map_err(|error| HostError::from_invalid_response(host, error))?;
+            Ok((value, host.clone(), version))
         };
         let destinations = Vec::from_iter(hosts.iter().cloned().map(Destination::Host));
         let result = self.relays.send_to_any(&destinations, &encode_request(request), accept_response).await;
         // Only a certificate error tells the caller that it may need the committee's changes.
-        result.map_err(|errors| {
+        let (value, host, version) = result.map_err(|errors| {
             errors.into_iter().min_by_key(|error| !is_certificate_error(error)).unwrap_or(HostError::NoHost)
-        })
+        })?;
+        // Another host is asked beside this one only for a context, with which every payment and every sync starts.
+        if R::PATH == GetContext::PATH {
+            let _ =
+                timeout(self.get_hedge_delay() * DIRECTORY_TIMEOUT_FACTOR, self.follow_directory(&host, version)).await;
+        }
+        Ok((value, host))
     }
 
     /// Returns the newer context of two random hosts, so that one cannot mark a payment with an old anchor.

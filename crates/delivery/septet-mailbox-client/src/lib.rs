@@ -6,6 +6,7 @@
 //! - [`MailboxClient::fetch_context`] returns the anchor under which the other ledger reads verify.
 
 mod delivery;
+mod directory;
 mod ledger;
 mod owner;
 mod shared_tiles;
@@ -103,9 +104,10 @@ impl MailboxClient {
         self.relays.is_suspected(&GatewayId::Host(host.to_owned()))
     }
 
-    /// Returns the unverified response of `host` to `request`.
+    /// Returns the unverified response of `host` to `request`, once the client has any newer directory of that host.
     pub async fn send_request<R: HostRequest>(&self, host: &str, request: &R) -> Result<R::Response, HostError> {
         let response = self.relays.send_request(&Destination::Host(host.to_owned()), &encode_request(request)).await;
+        self.follow_directory(host, directory::read_directory_version(&response)).await?;
         decode_response::<R>(host, response)
     }
 

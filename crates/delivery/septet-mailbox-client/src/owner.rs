@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicI64, Ordering},
+        atomic::{AtomicI64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -18,9 +18,11 @@ use septet_mailbox::{
     Cursor, HostRequest as _, Inbox, MAX_WAIT_MS, Mailbox, OwnerCommand, OwnerKey, OwnerRequest, OwnerResponse,
     RefusalCode, Snapshot,
 };
-use septet_oblivious::{Destination, Traffic, get_time_ms, message::MAX_RESPONSE_BYTES, send_bounded_request};
+use septet_oblivious::{
+    Destination, RequestOptions, Traffic, get_time_ms, message::MAX_RESPONSE_BYTES, send_bounded_request,
+};
 
-use crate::{HostError, MailboxClient, decode_response, encode_request};
+use crate::{HostError, MailboxClient, decode_response, directory::read_directory_version, encode_request};
 
 /// A request can be stale once, and can be a replay once for each of two slow relays.
 const MAX_ATTEMPT_COUNT: usize = 4;
@@ -36,6 +38,7 @@ pub struct OwnerSession {
     direct_connection: Option<Connection>,
     /// A time that the host accepts, minus this machine's.
     clock_offset_ms: AtomicI64,
+    received_size: Arc<AtomicUsize>,
 }
 
 impl MailboxClient {
@@ -54,6 +57,7 @@ impl MailboxClient {
             mailbox,
             direct_connection: None,
             clock_offset_ms: 0.into(),
+            received_size: Arc::default(),
         }
     }
 }
@@ -62,6 +66,11 @@ impl OwnerSession {
     /// Returns the host's name, under which a wallet stores its cursor.
     pub fn get_host_name(&self) -> &str {
         &self.host.name
+    }
+
+    /// Returns the number of bytes that have arrived through relays, including those of a running request.
+    pub fn get_received_size(&self) -> usize {
+        self.received_size.load(Ordering::Relaxed)
     }
 
     /// Makes the session reach its host with `dialer` and without a relay, as a shop does. The host sees that connection.
@@ -109,7 +118,11 @@ impl OwnerSession {
 
     async fn run_command(&self, command: OwnerCommand, wait_time: Duration) -> Result<OwnerResponse, HostError> {
         let time_limit = wait_time + RESPONSE_TIMEOUT;
-        let mut client = self.client.allow_slow_response(wait_time);
+        let create_client = |wait| {
+            let options = RequestOptions { wait, received_size: Some(self.received_size.clone()), relay_index: None };
+            MailboxClient::new(self.client.relays.with_request_options(options))
+        };
+        let mut client = create_client(wait_time);
         for remaining_count in (0..MAX_ATTEMPT_COUNT).rev() {
             let time_ms = get_time_ms().saturating_add_signed(self.clock_offset_ms.load(Ordering::Relaxed));
             let request = self.key.authenticate_command(
@@ -128,6 +141,7 @@ impl OwnerSession {
                     let response =
                         send_bounded_request(connection, request, MAX_RESPONSE_BYTES, time_limit, |_| Ok(())).await;
                     response.iter().for_each(|response| record_traffic(Traffic::from_response(response.body().len())));
+                    self.client.follow_directory(&self.host.name, read_directory_version(&response)).await?;
                     decode_response::<OwnerRequest>(&self.host.name, response)
                 }
                 None => client.send_request(&self.host.name, &request).await,
@@ -139,7 +153,7 @@ impl OwnerSession {
                         .store(time_ms.checked_signed_diff(get_time_ms()).unwrap_or_default(), Ordering::Relaxed);
                 }
                 // A slow relay has delivered the request too. The next attempt must not overtake itself again.
-                (RefusalCode::ReplayedRequest, _) => client = client.allow_slow_response(time_limit),
+                (RefusalCode::ReplayedRequest, _) => client = create_client(time_limit),
                 _ => return result,
             }
         }

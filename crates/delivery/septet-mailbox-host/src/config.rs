@@ -28,10 +28,11 @@ const MIN_RETENTION_DAYS: u32 = 90;
 pub struct MailboxLimits {
     /// The number of unacknowledged messages in one mailbox. A payment has two.
     pub max_messages: NonZeroU32,
-    /// How long an unacknowledged message is kept.
+    /// While the disk is nearly full, older messages are deleted from the mailboxes that have no snapshot.
     pub message_retention_days: NonZeroU32,
-    /// How long an empty mailbox and its snapshot are kept after the last write.
-    pub snapshot_retention_days: NonZeroU32,
+    /// Has no effect, since snapshots never expire. Version 0.4.0 has written it into every file.
+    #[serde(skip_serializing)]
+    pub snapshot_retention_days: u32,
     /// With less free space on the disk of its directory, the host stores nothing further.
     pub min_free_bytes: u64,
     /// The disk space for the newest leaves of the note tree. The host fetches older ones from a bank when asked.
@@ -40,12 +41,12 @@ pub struct MailboxLimits {
 
 impl Default for MailboxLimits {
     fn default() -> Self {
-        let [max_messages, message_retention_days, snapshot_retention_days] =
-            [20_000, 180, 730].map(|limit| NonZeroU32::new(limit).expect("no default is 0"));
+        let [max_messages, message_retention_days] =
+            [20_000, 180].map(|limit| NonZeroU32::new(limit).expect("no default is 0"));
         Self {
             max_messages,
             message_retention_days,
-            snapshot_retention_days,
+            snapshot_retention_days: 0,
             min_free_bytes: 1 << 30,
             max_leaf_bytes: 64 << 30,
         }
@@ -132,15 +133,10 @@ impl HostConfig {
     }
 
     fn validate(self) -> Result<Self> {
-        let (listen, message_days, snapshot_days) =
-            (self.listen, self.limits.message_retention_days, self.limits.snapshot_retention_days);
+        let (listen, message_days) = (self.listen, self.limits.message_retention_days);
         ensure!(
             message_days.get() >= MIN_RETENTION_DAYS,
             "message_retention_days is {message_days}, expected at least {MIN_RETENTION_DAYS}"
-        );
-        ensure!(
-            snapshot_days >= message_days,
-            "snapshot_retention_days is {snapshot_days}, expected at least {message_days}"
         );
         ensure!(
             self.tls.is_some() || listen.ip().is_loopback(),

@@ -12,7 +12,7 @@ use axum::{
 use metrics::counter;
 use septet_api::endpoint::{BINARY_MEDIA_TYPE, JSON_MEDIA_TYPE};
 use septet_http::ConnectionHandle;
-use septet_mailbox::{HostRequest, Refusal, RefusalCode, SNAPSHOT_SIZES};
+use septet_mailbox::{DIRECTORY_VERSION_HEADER, GetDirectory, HostRequest, Refusal, RefusalCode, SNAPSHOT_SIZES};
 use septet_oblivious::{BodyError, read_body};
 
 use crate::Host;
@@ -47,7 +47,7 @@ fn create_route<R: HostRequest, F: Future<Output = Result<R::Response, Refusal>>
             let _reservation = connection.reserve_bytes(max_size);
             answer_request(host.clone(), read_request(body, max_size).await?).await
         };
-        let response = match answer.await {
+        let mut response = match answer.await {
             Ok(response) => {
                 ([(header::CONTENT_TYPE, BINARY_MEDIA_TYPE)], R::encode_response(&response)).into_response()
             }
@@ -56,6 +56,8 @@ fn create_route<R: HostRequest, F: Future<Output = Result<R::Response, Refusal>>
                 encode_refusal(&refusal)
             }
         };
+        let version = host.ledger.banks.get_directory().map_or(0, |directory| directory.version);
+        response.headers_mut().insert(DIRECTORY_VERSION_HEADER, version.into());
         counter!("septet_mailbox_requests_total", "path" => R::PATH).increment(1);
         response
     };
@@ -67,6 +69,9 @@ pub fn create_router(host: &Arc<Host>) -> Router {
         create_route(host, |host, request| async move { host.mailboxes.write_message(request).await }),
         create_route(host, |host, request| async move { host.mailboxes.answer_owner(request).await }),
         create_route(host, |host, request| async move { host.ledger.get_context(request).await }),
+        create_route(host, |host, GetDirectory| async move {
+            Ok(host.ledger.banks.get_directory().map(|directory| directory.get_proof().clone()))
+        }),
         create_route(host, |host, request| async move { host.ledger.get_parameters(request).await }),
         create_route(host, |host, request| async move { host.ledger.get_tile(request).await }),
         create_route(host, |host, request| async move { host.ledger.get_freeze_changes(request).await }),

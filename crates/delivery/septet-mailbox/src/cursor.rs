@@ -52,6 +52,10 @@ pub enum Continuity {
 pub struct Inbox {
     /// Whether the wallet may have missed messages.
     pub continuity: Continuity,
+    /// The position before the messages.
+    pub start: Cursor,
+    /// Whether the host has refused writes because the mailbox was full.
+    pub has_overflow: bool,
     /// The messages in order. Neither a notice nor an unverified receipt shows that a payment exists.
     pub messages: Vec<Message>,
     /// The number of further ciphertexts that did not decrypt or decode.
@@ -77,6 +81,8 @@ impl OwnerKey {
         let id = mailbox.compute_id();
         Inbox {
             continuity,
+            start: page.start,
+            has_overflow: page.messages.iter().any(SealedMessage::is_overflow_marker),
             invalid_count: page.messages.len() - messages.len(),
             messages,
             cursor: page

@@ -23,7 +23,9 @@ pub use mailbox::{Mailbox, MailboxId, OwnerKey};
 pub use message::{Message, MessageId, NOTICE_SIZE, Notice, RECEIPT_SIZE, Receipt, SealedMessage};
 pub use public_notes::{ACCOUNT_KEY_BITS, GetPublicNoteFilter, MAX_COHORT_BITS, PublicNoteFilter};
 pub use refusal::{Refusal, RefusalCode};
-pub use request::{HostRequest, MAX_WAIT_MS, OwnerCommand, OwnerResponse, WriteMessage};
+pub use request::{
+    DIRECTORY_VERSION_HEADER, GetDirectory, HostRequest, MAX_WAIT_MS, OwnerCommand, OwnerResponse, WriteMessage,
+};
 pub use snapshot::{MAX_SNAPSHOT_CONTENT_SIZE, SNAPSHOT_SIZES, SealedSnapshot, Snapshot};
 pub use tile::{GetTile, NoteLocation, TILE_NODE_COUNT};
 

@@ -21,6 +21,8 @@ pub const NOTICE_SIZE: usize = 256;
 pub const RECEIPT_SIZE: usize = 2_944;
 /// The ephemeral key and the authentication tag.
 const OVERHEAD: usize = 32 + 16;
+/// Takes the place of the ephemeral key in an overflow marker.
+const OVERFLOW_PREFIX: &[u8] = b"septet/mailbox-overflow/v1";
 
 /// What a payer stores before it submits a payment. It proves nothing: anyone can write one.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -112,6 +114,18 @@ impl BorshDeserialize for SealedMessage {
 }
 
 impl SealedMessage {
+    /// Returns what a host appends at `index` to show the owner that it has refused writes. No payer can write it.
+    pub fn create_overflow_marker(index: u64) -> Self {
+        let mut bytes = [OVERFLOW_PREFIX, &index.to_le_bytes()].concat();
+        bytes.resize(NOTICE_SIZE, 0);
+        Self(bytes)
+    }
+
+    /// Returns whether the message starts like a result of [`Self::create_overflow_marker`].
+    pub fn is_overflow_marker(&self) -> bool {
+        self.0.starts_with(OVERFLOW_PREFIX)
+    }
+
     /// Returns the ciphertext.
     pub fn as_bytes(&self) -> &[u8] {
         &self.0

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{DecodeError, FieldElement, FreezeExcerpt, FreezeUpdate, encoding};
-use septet_ledger::view::ProvingParameters;
+use septet_ledger::{DirectoryProof, view::ProvingParameters};
 
 use crate::{
     ContextResponse, Cursor, FORMAT_VERSION, GetContext, GetFreezeChanges, GetFreezeShards, GetParameters,
@@ -11,6 +11,9 @@ use crate::{
 
 /// The longest wait of a read. A relay gives up after 18 s.
 pub const MAX_WAIT_MS: u32 = 15_000;
+
+/// Every response has this header with the version of the newest service directory that the host can prove.
+pub const DIRECTORY_VERSION_HEADER: &str = "septet-directory-version";
 
 /// The body of a POST request to a host.
 pub trait HostRequest: BorshSerialize + BorshDeserialize + Send + Sync + 'static {
@@ -49,6 +52,10 @@ pub struct WriteMessage {
     pub message: Vec<u8>,
 }
 
+/// Asks for the directory of [`DIRECTORY_VERSION_HEADER`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GetDirectory;
+
 /// What only the owner of a mailbox may do.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum OwnerCommand {
@@ -84,6 +91,7 @@ define_requests! {
     WriteMessage = "/v1/messages" -> ();
     OwnerRequest = "/v1/mailbox" -> OwnerResponse;
     GetContext = "/v1/context" -> ContextResponse;
+    GetDirectory = "/v1/directory" -> Option<DirectoryProof>;
     GetParameters = "/v1/parameters" -> ProvingParameters;
     GetTile = "/v1/tile" -> Vec<FieldElement>;
     GetFreezeChanges = "/v1/freeze-changes" -> FreezeUpdate;

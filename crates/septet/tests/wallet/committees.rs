@@ -188,7 +188,7 @@ async fn reads_mail_while_a_suspended_poll_looks_up_a_receipt() {
         _ = wait_for_mail => {}
         _ = reads.recv() => drop(reads),
     }
-    let read_mail = retry_until_ok(async || wallet.read_mail(false).await);
+    let read_mail = retry_until_ok(async || wallet.read_mail().await);
     let mail = timeout(TIMEOUT, read_mail).await.expect("the read waits for the suspended poll");
     assert!(mail.inputs.iter().any(|input| matches!(input, Input::Receive(_))));
 }

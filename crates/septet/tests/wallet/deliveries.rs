@@ -8,7 +8,7 @@ use crate::user::{RESTORE_WITHOUT_SCAN, User, get_text};
 use septet_account::{Keys, parse_mnemonic};
 use septet_crypto::Amount;
 use septet_devnet::Service;
-use septet_mailbox::OwnerKey;
+use septet_mailbox::{Message, OwnerKey, Receipt};
 use septet_proof::circuit::Circuit;
 use septet_wallet::{ConnectionSettings, HistoryEntry, Instruction, Memo, Options, PaymentId, SyncOptions};
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -198,6 +198,39 @@ async fn recovers_the_payments_that_hosts_have_lost() {
     wait_until("the warning ends", async || payee.sync_without_scan().await == ("31.00".to_owned(), false)).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restores_an_unused_seed_without_a_gap() {
+    let network = Network::start().await;
+    let user = User::create(&network, 0).await;
+    user.delete_wallet().await;
+    let account = user.run_command(&["init", "--home-bank", &HOME_BANK.to_string()]).await;
+    user.delete_wallet().await;
+    network.register_account(get_text(&account["account_key"]).parse().unwrap()).await;
+    user.run_command(&RESTORE_WITHOUT_SCAN).await;
+    assert_eq!(user.sync_without_scan().await, ("0.00".to_owned(), false));
+}
+
+/// Checks the number of requests for a page whose receipts no committee has signed.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reads_a_page_of_receipts_from_the_future_with_one_refresh() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 100), User::create(&network, 0));
+    let payment = payer.run_command(&["pay", &payee.get_address().to_string(), "--amount", "1"]).await;
+    let mut committed =
+        payer.open_wallet().fetch_operation(get_text(&payment["reference"]).parse().unwrap()).await.unwrap();
+    committed.certificate.certified_checkpoint.checkpoint.time_ms = u64::MAX / 2;
+    let (hosts, message) = (network.connect_hosts(), Message::Receipt(Receipt { committed, location: None }.into()));
+    for _ in 0..60 {
+        let mut delivery =
+            hosts.prepare_delivery(&payee.get_address().encryption_key, &message, &mut rand::rng()).unwrap();
+        retry_until_ok(async || hosts.deliver_message(&mut delivery, TIMEOUT).await).await;
+    }
+    let wallet = payee.open_wallet();
+    wallet.update_balance(SyncOptions::default()).await.unwrap();
+    let request_count = wallet.get_shared_network().get_statistics().sum_traffic("host/context").request_count;
+    assert!(wallet.get_status().available == 100 && request_count < 60, "{request_count} requests for a context");
+}
+
 /// Pays `payee` 1.00 until both of its hosts have a snapshot, and returns the number of payments.
 async fn store_snapshots(network: &Network, payer: &User, payee: &User) -> u32 {
     let phrase = get_text(&payee.run_command(&["show", "--seed-phrase"]).await["seed_phrase"]);
@@ -295,6 +328,8 @@ async fn notices_a_gap_while_it_listens() {
     let (wallet, first_sync) = (payee.open_wallet(), Notify::new());
     let check_gap = async {
         first_sync.notified().await;
+        // On a slow machine, that sync can have scanned all earlier outputs.
+        network.make_deposit(payer.get_address().account_id, 1).await;
         network.wipe_hosts(|service| service.name == "host-1").await;
         wait_until("the wallet warns", async || wallet.get_status().unscanned_count > 0).await;
     };
@@ -329,8 +364,8 @@ async fn reports_a_full_mailbox_and_delivers_once_it_has_room() {
     let [result, warning] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
     assert!(output.status.success() && result.starts_with("Paid."), "{output:?}");
     assert!(warning.contains("quota of 2 messages") && warning.contains("septet wallet sync"), "{warning:?}");
-    assert_eq!(payee.sync_balance().await, "1.00");
-    assert_eq!([payer.sync_balance().await, payee.sync_balance().await], ["7.00", "3.00"]);
+    assert_eq!(payee.sync_without_scan().await, ("1.00".to_owned(), true), "the hosts have refused writes");
+    assert_eq!([payer.sync_balance().await, payee.sync_without_scan().await.0], ["7.00", "3.00"]);
 }
 
 /// The proving key would take minutes, so the wallet starts with a copy. Every request passes the proxy.

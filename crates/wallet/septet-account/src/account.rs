@@ -74,8 +74,6 @@ pub struct Balance {
     pub is_restoring: bool,
     /// Whether the wallet is still consuming the states for which a lost copy may have submitted a payment.
     pub is_revoking: bool,
-    /// Whether messages were lost or dropped in a flood, so that only a scan of all outputs may find some payments.
-    pub may_lack_payments: bool,
 }
 
 pub(crate) struct Identity {
@@ -118,8 +116,9 @@ pub(crate) struct Progress {
     /// without it conflicts there with every copy that has it.
     pub is_parallel: bool,
     pub other_attempts: OtherAttempts,
+    /// A gap of version 0.4.0, which has no positions. The next step passes it on as an [`Event::FoundGap`].
     pub may_lack_payments: bool,
-    /// See [`Input::RecordProvisionalGap`].
+    /// Only version 0.4.0 sets it. The driver's own records have the same fact.
     pub has_provisional_gap: bool,
     /// The block time until which an imported attempt of the first circuit can commit.
     pub first_circuit_expiry_ms: u64,
@@ -244,6 +243,7 @@ impl Account {
                 WorkingValue::Note(position, note) => account.notes.load_note(position, note),
                 WorkingValue::Payment(payment) => account.payments.load_payment(*payment),
                 WorkingValue::Job(job) => account.jobs.load_job(job),
+                WorkingValue::NoticeV1(notice) => account.notices.load_notice(notice.into()),
                 WorkingValue::Notice(notice) => account.notices.load_notice(notice),
                 WorkingValue::Unacknowledged(id, terms) => account.payments.load_unacknowledged(id, terms),
                 WorkingValue::UnrecordedAlias(alias) => account.payments.load_unrecorded_alias(alias),
@@ -277,10 +277,14 @@ impl Account {
             unlocated_count: self.jobs.count_unlocated_outputs(),
             unread_output_count: self.jobs.count_unread_outputs(),
             job_count: self.jobs.count_jobs() + self.payments.list_unrecorded_aliases().len(),
-            may_lack_payments: self.progress.may_lack_payments || self.progress.has_provisional_gap,
             is_revoking: matches!(self.progress.other_attempts, OtherAttempts::ToRevoke | OtherAttempts::Revoking),
             is_restoring: self.progress.is_behind || !self.progress.is_imported,
         }
+    }
+
+    /// Returns whether the records are of version 0.4.0, and say that any output may be a lost payment.
+    pub fn has_unconverted_gap(&self) -> bool {
+        self.progress.may_lack_payments || self.progress.has_provisional_gap
     }
 
     /// Changes [`Settings::max_delay_ms`] for the delays that start from now on.
@@ -380,6 +384,10 @@ impl Account {
     ) -> Result<UnsavedStep, StorageError> {
         let mut step = Step::new(time_ms, entropy, reader);
         let saved_progress = self.progress;
+        self.progress.has_provisional_gap = false;
+        if std::mem::take(&mut self.progress.may_lack_payments) {
+            step.report_event(Event::FoundGap { min_position: 0 });
+        }
         self.payments.delete_forgotten_rows(&mut step);
         for input in inputs {
             self.apply_input(&mut step, input);
@@ -455,15 +463,11 @@ impl Account {
             Input::Receive(delivery) => receiving::credit_delivery(self, step, &delivery, None),
             Input::ReceiveNote(delivery, note) => receiving::credit_delivery(self, step, &delivery, Some(note)),
             Input::ReceiveReceipt(receipt) => receiving::credit_receipt(self, step, *receipt),
-            Input::ReceiveNotice { notice, expiry_ms } => notices::receive_notice(self, step, &notice, expiry_ms),
+            Input::ReceiveNotice { notice, expiry_ms, min_position } => {
+                notices::receive_notice(self, step, &notice, expiry_ms, min_position);
+            }
             Input::CheckNotices => self.notices.advance_lookups(step, self.settings.max_delay_ms),
             Input::MergeSnapshot(bytes) => snapshot::merge_snapshot(self, step, &bytes),
-            Input::RecordGap => self.progress.may_lack_payments = true,
-            Input::RecordProvisionalGap => self.progress.has_provisional_gap = true,
-            Input::ClearProvisionalGap => self.progress.has_provisional_gap = false,
-            Input::RecordFullScan => {
-                (self.progress.may_lack_payments, self.progress.has_provisional_gap) = (false, false)
-            }
             Input::RecordAccess => self.progress.access_time_ms = step.time_ms,
             Input::StartListening => self.is_listening = true,
             Input::RecordWitnessRead { time_ms, positions } => attempts::record_witness_read(self, time_ms, &positions),

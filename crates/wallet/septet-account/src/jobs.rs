@@ -11,8 +11,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 /// The limit applies to reads and to receipts separately, so a host that is down delays no read.
 const MAX_RUNNING_JOBS: usize = 128;
-/// The first failure after this time since the commit ends a receipt's delivery. Hosts recognize a repetition that long.
-const RECEIPT_LIFETIME_MS: u64 = 3 * 86_400_000;
 const MAX_RECEIPT_RETRY_DELAY_MS: u64 = 600_000;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -208,9 +206,6 @@ impl Jobs {
     pub fn retry_job(&mut self, step: &mut Step, id: JobId) {
         let Some((job, failure_count)) = self.jobs.get_mut(&id) else { return };
         let max_delay_ms = match *job {
-            Job::StoreReceipt { start_time_ms, .. } if step.time_ms > start_time_ms + RECEIPT_LIFETIME_MS => {
-                return self.remove_job(step, id);
-            }
             Job::StoreReceipt { .. } => MAX_RECEIPT_RETRY_DELAY_MS,
             _ => MAX_RETRY_DELAY_MS,
         };

@@ -51,21 +51,14 @@ pub enum Input {
     ReceiveNote(Box<Delivery>, Note),
     /// Records a payment at once, unless it is known or belongs to another account, and then looks for its position.
     ReceiveReceipt(Box<VerifiedReceipt>),
-    /// Looks for a payment if no receipt follows. `expiry_ms` is the block time at which the notice's anchor expires.
-    ReceiveNotice { notice: Box<Notice>, expiry_ms: u64 },
+    /// Looks for a payment if no receipt follows. `expiry_ms` is the block time at which the notice's anchor expires,
+    /// and the payment's output has at least the position `min_position`.
+    ReceiveNotice { notice: Box<Notice>, expiry_ms: u64, min_position: u64 },
     /// Looks for the payments of all open notices after one random delay, even if their receipts are not overdue. Once
     /// [`crate::Account::has_due_reads`] is false, the wallet has those that had committed before this input.
     CheckNotices,
     /// Looks for what a snapshot of [`crate::Account::create_snapshot`] names.
     MergeSnapshot(Vec<u8>),
-    /// The mailboxes have lost messages that no snapshot covers.
-    RecordGap,
-    /// One mailbox has lost such messages, and the driver has not yet read the other one.
-    RecordProvisionalGap,
-    /// The driver has passed all messages of a mailbox that has lost none.
-    ClearProvisionalGap,
-    /// The driver has passed the account's outputs from a scan of the whole ledger.
-    RecordFullScan,
     /// The account is not frozen, and has these amounts in a freeze list from block time `time_ms` or later. The wallet
     /// burns what is seized.
     UpdateHolds { amounts: Option<HeldAmounts>, time_ms: u64 },
@@ -109,6 +102,8 @@ pub struct VerifiedReceipt {
     pub time_ms: u64,
     /// Its last output.
     pub output: OutputNote,
+    /// Its first nullifier, unless it is a deposit. Each attempt of a payment has sent a notice with it.
+    pub nullifier: Option<Nullifier>,
     /// What the driver needs in order to find that output's position. The core stores it unread until then.
     pub receipt: Vec<u8>,
 }
@@ -139,8 +134,8 @@ pub enum Request {
     /// Asks for the [`Answer::Output`] of an operation. `receipt` is [`VerifiedReceipt::receipt`], or empty if a snapshot
     /// has named the operation. `excluded_positions` have the same commitment, and belong to other deposits.
     LocateOutput { sequence: Sequence, receipt: Vec<u8>, excluded_positions: Vec<u64> },
-    /// Asks for the [`Answer::Spends`] of the nullifiers in notices. The driver must use private reads.
-    FindNotices(Vec<Nullifier>),
+    /// Asks for the [`Answer::Spends`] of the nullifiers in notices, from `min_position` on. The driver must use private reads.
+    FindNotices { nullifiers: Vec<Nullifier>, min_position: u64 },
     /// Asks for an [`Answer::Freeze`] about the changes of the freeze list after this [`Witness::freeze_version`].
     FindFreeze { since_version: u64 },
     /// Asks for the [`Answer::FirstCircuit`] history, as of a checkpoint that is later than this request.
@@ -166,7 +161,7 @@ pub enum Answer {
     Output(Box<Delivery>),
     /// All notes that the first circuit has created for the account or spent, and all its payments.
     FirstCircuit(Box<FirstCircuitHistory>),
-    /// The last output of each operation that spent one of the nullifiers. `time_ms` is as in [`Self::Operations`].
+    /// The last output of each operation that spent one of the nullifiers, as far as a prefix tells. `time_ms` is as in [`Self::Operations`].
     Spends { outputs: Vec<(Nullifier, Delivery)>, time_ms: u64 },
     /// Whether the changes of the freeze list have frozen the account, or are too many to tell.
     Freeze { was_frozen: bool },
@@ -282,6 +277,11 @@ pub enum Event {
     Lost(HistoryEntry),
     /// The wallet has every operation that had committed when it began to look.
     Synced,
+    /// The wallet has dropped a notice or a snapshot, so only a scan of the outputs from `min_position` on finds every
+    /// payment. The driver must save that with this step.
+    FoundGap { min_position: u64 },
+    /// Another copy has opened the account, and so may have replaced messages by a snapshot.
+    FoundOpening,
 }
 
 /// What the driver does after it has saved a step.

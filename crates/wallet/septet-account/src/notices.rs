@@ -6,7 +6,7 @@ use crate::receiving::list_requests_by_name;
 use crate::records::{IndexKey, WorkingKey, WorkingValue};
 use crate::scan::Poll;
 use crate::step::Step;
-use crate::{Account, Answer, Notice, Request, RequestId};
+use crate::{Account, Answer, Event, Notice, Request, RequestId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{NoteCommitment, Nullifier};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +20,8 @@ const MAX_LOOKUP_NULLIFIERS: usize = 64;
 const MAX_ANCHOR_LEAD_MS: u64 = 600_000;
 /// Beyond this number of notices, a new one must name a stored request.
 const MAX_UNREQUESTED_NOTICES: usize = 256;
+/// The same for a wallet that sweeps. It is a shop's, which stores its requests elsewhere.
+const MAX_SHOP_NOTICES: usize = MAX_NOTICES;
 const MAX_NOTICES: usize = 4_096;
 /// The payer of one request cannot use the room of the others.
 const MAX_NOTICES_PER_REQUEST: usize = 8;
@@ -31,6 +33,8 @@ pub(crate) struct AnnouncedPayment {
     nullifier: Nullifier,
     anchor_time_ms: u64,
     expiry_ms: u64,
+    /// The payment's output has at least this position.
+    pub min_position: u64,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -40,6 +44,26 @@ pub(crate) struct PendingNotice {
     request_name: Option<[u8; 16]>,
     due_time_ms: u64,
     lookup_count: u32,
+}
+
+/// An [`AnnouncedPayment`] of version 0.4.0.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct AnnouncedPaymentV1(NoteCommitment, Nullifier, u64, u64);
+
+impl From<AnnouncedPaymentV1> for AnnouncedPayment {
+    fn from(AnnouncedPaymentV1(commitment, nullifier, anchor_time_ms, expiry_ms): AnnouncedPaymentV1) -> Self {
+        Self { commitment, nullifier, anchor_time_ms, expiry_ms, min_position: 0 }
+    }
+}
+
+/// A [`PendingNotice`] of version 0.4.0.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PendingNoticeV1(AnnouncedPaymentV1, Option<[u8; 16]>, u64, u32);
+
+impl From<PendingNoticeV1> for PendingNotice {
+    fn from(PendingNoticeV1(payment, request_name, due_time_ms, lookup_count): PendingNoticeV1) -> Self {
+        Self { payment: payment.into(), request_name, due_time_ms, lookup_count }
+    }
 }
 
 impl PendingNotice {
@@ -53,6 +77,7 @@ pub(crate) struct Notices {
     notices: BTreeMap<[u8; 32], PendingNotice>,
     by_due_time: BTreeSet<(u64, [u8; 32])>,
     by_request: BTreeSet<([u8; 16], [u8; 32])>,
+    by_nullifier: BTreeSet<([u8; 32], [u8; 32])>,
     /// The notices in the running lookup.
     running: Vec<AnnouncedPayment>,
     poll: Poll,
@@ -85,6 +110,7 @@ impl Notices {
         let key = get_key(notice.payment.commitment);
         self.by_due_time.insert((notice.due_time_ms, key));
         self.by_request.extend(notice.request_name.map(|name| (name, key)));
+        self.by_nullifier.insert((*notice.payment.nullifier.0.as_bytes(), key));
         self.notices.insert(key, notice);
     }
 
@@ -98,8 +124,17 @@ impl Notices {
         let notice = self.notices.remove(&key)?;
         self.by_due_time.remove(&(notice.due_time_ms, key));
         notice.request_name.map(|name| self.by_request.remove(&(name, key)));
+        self.by_nullifier.remove(&(*notice.payment.nullifier.0.as_bytes(), key));
         step.delete_working(WorkingKey::Notice(commitment));
         Some(notice)
+    }
+
+    /// Removes the notices with the spent `nullifier`.
+    pub fn remove_attempts(&mut self, step: &mut Step, nullifier: &Nullifier) {
+        let bytes = *nullifier.0.as_bytes();
+        while let Some((_, key)) = self.by_nullifier.range((bytes, [0; 32])..=(bytes, [u8::MAX; 32])).next() {
+            self.remove_notice(step, self.notices[key].payment.commitment);
+        }
     }
 
     /// Makes all notices due within `max_delay_ms`. The running lookup may precede a commit, so it postpones none.
@@ -111,13 +146,23 @@ impl Notices {
         self.running.clear();
     }
 
-    /// Starts the running lookup again, because its answer will be ignored.
-    pub fn restart_lookup(&mut self) {
+    /// Starts all lookups again after a restart of the ledger, which can reassign positions and voids the running one.
+    pub fn restart_lookups(&mut self, step: &mut Step) {
         self.poll = Poll::default();
+        for notice in self.notices.values_mut() {
+            notice.payment.min_position = 0;
+            step.write_working(WorkingValue::Notice(*notice));
+        }
     }
 }
 
-pub(crate) fn receive_notice(account: &mut Account, step: &mut Step, notice: &Notice, expiry_ms: u64) {
+pub(crate) fn receive_notice(
+    account: &mut Account,
+    step: &mut Step,
+    notice: &Notice,
+    expiry_ms: u64,
+    min_position: u64,
+) {
     let Notice { note, nullifier, anchor_time_ms, request_name, .. } = *notice;
     if note.owner != account.identity.keys.address.account_id || note.amount.0 == 0 || note.is_registered {
         return;
@@ -127,7 +172,7 @@ pub(crate) fn receive_notice(account: &mut Account, step: &mut Step, notice: &No
         notice_count < MAX_NOTICES_PER_REQUEST
             && list_requests_by_name(step, name).iter().any(|request| request.tag == name)
     });
-    let payment = AnnouncedPayment { commitment: note.commit(), nullifier, anchor_time_ms, expiry_ms };
+    let payment = AnnouncedPayment { commitment: note.commit(), nullifier, anchor_time_ms, expiry_ms, min_position };
     watch_payment(account, step, payment, request_name.map(|name| name.0));
 }
 
@@ -138,16 +183,20 @@ pub(crate) fn watch_payment(
     request_name: Option<[u8; 16]>,
 ) {
     let notices = &mut account.notices;
-    if notices.notices.contains_key(&get_key(payment.commitment))
-        || step.read_index::<()>(IndexKey::Commitment(payment.commitment)).is_some()
-    {
+    if step.read_index::<()>(IndexKey::Commitment(payment.commitment)).is_some() {
         return;
     }
-    let unrequested_count = notices.notices.len() - notices.by_request.len();
-    if notices.notices.len() >= MAX_NOTICES || (request_name.is_none() && unrequested_count >= MAX_UNREQUESTED_NOTICES)
-    {
-        account.progress.may_lack_payments = true;
+    if let Some(notice) = notices.notices.get_mut(&get_key(payment.commitment)) {
+        if payment.min_position < notice.payment.min_position {
+            notice.payment.min_position = payment.min_position;
+            step.write_working(WorkingValue::Notice(*notice));
+        }
         return;
+    }
+    let max_unrequested_count = if account.settings.can_sweep { MAX_SHOP_NOTICES } else { MAX_UNREQUESTED_NOTICES };
+    let unrequested_count = notices.notices.len() - notices.by_request.len();
+    if notices.notices.len() >= MAX_NOTICES || (request_name.is_none() && unrequested_count >= max_unrequested_count) {
+        return step.report_event(Event::FoundGap { min_position: payment.min_position });
     }
     let timeout_ms = payment.anchor_time_ms.min(step.time_ms) + RECEIPT_TIMEOUT_MS;
     let due_time_ms =
@@ -166,7 +215,8 @@ pub(crate) fn start_due_lookup(account: &mut Account, step: &mut Step) {
         let due = notices.by_due_time.iter().take_while(|&&(due_time_ms, _)| due_time_ms <= step.time_ms);
         notices.running = due.take(MAX_LOOKUP_NULLIFIERS).map(|(_, key)| notices.notices[key].payment).collect();
         let nullifiers = notices.running.iter().map(|payment| payment.nullifier).collect();
-        notices.poll.request = Some(request_ids.add_request(step, Request::FindNotices(nullifiers)));
+        let min_position = notices.running.iter().map(|payment| payment.min_position).min().unwrap_or_default();
+        notices.poll.request = Some(request_ids.add_request(step, Request::FindNotices { nullifiers, min_position }));
         notices.start_time_ms = Some(step.time_ms + LOOKUP_INTERVAL_MS);
     }
 }
@@ -174,13 +224,16 @@ pub(crate) fn start_due_lookup(account: &mut Account, step: &mut Step) {
 /// Ends or postpones the notices of a lookup, after the outputs in its answer have been credited.
 pub(crate) fn finish_lookup(account: &mut Account, step: &mut Step, answer: &Answer) {
     account.progress.access_time_ms = step.time_ms;
-    let notices = &mut account.notices;
+    let (notices, keys) = (&mut account.notices, &account.identity.keys);
     notices.poll.finish_request(step, matches!(answer, Answer::Spends { .. }));
     let &Answer::Spends { ref outputs, time_ms } = answer else { return };
     for payment in std::mem::take(&mut notices.running) {
         let Some(notice) = notices.remove_notice(step, payment.commitment) else { continue };
-        let is_spent = outputs.iter().any(|(nullifier, _)| *nullifier == payment.nullifier);
-        if !is_spent && time_ms <= payment.expiry_ms && payment.anchor_time_ms <= time_ms + MAX_ANCHOR_LEAD_MS {
+        // An output of another account can be that of a stranger's operation, whose nullifier has the same prefix.
+        let is_paid = outputs.iter().any(|(nullifier, delivery)| {
+            *nullifier == payment.nullifier && keys.decrypt_note(&delivery.output).is_some()
+        });
+        if !is_paid && time_ms <= payment.expiry_ms && payment.anchor_time_ms <= time_ms + MAX_ANCHOR_LEAD_MS {
             let interval_ms = (RECEIPT_TIMEOUT_MS << notice.lookup_count.min(16)).min(payment.expiry_ms - time_ms);
             let due_time_ms = step.time_ms
                 + interval_ms.max(RECEIPT_TIMEOUT_MS)

@@ -88,8 +88,10 @@ fn record_payment(
 }
 
 pub(crate) fn credit_receipt(account: &mut Account, step: &mut Step, receipt: VerifiedReceipt) {
-    let VerifiedReceipt { reference, time_ms, output, receipt } = receipt;
+    let VerifiedReceipt { reference, time_ms, output, nullifier, receipt } = receipt;
     let sequence = reference.sequence;
+    // Each host delivers the notices of all attempts, of which no other can commit any more.
+    nullifier.inspect(|nullifier| account.notices.remove_attempts(step, nullifier));
     if step.read_index::<Reception>(IndexKey::Reception(sequence)).is_some() {
         return;
     }

@@ -5,7 +5,7 @@ use crate::account::Progress;
 use crate::chains::Chain;
 use crate::jobs::{Job, JobId};
 use crate::notes::UnspentNote;
-use crate::notices::PendingNotice;
+use crate::notices::{PendingNotice, PendingNoticeV1};
 use crate::payments::PendingPayment;
 use crate::{PaymentGroup, Terms};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -83,9 +83,10 @@ pub(crate) enum WorkingValue {
     Note(u64, UnspentNote),
     Payment(Box<PendingPayment>),
     Job(Job),
-    Notice(PendingNotice),
+    NoticeV1(PendingNoticeV1),
     Unacknowledged(PaymentId, Terms),
     UnrecordedAlias(PaymentId),
+    Notice(PendingNotice),
 }
 
 impl WorkingValue {
@@ -96,6 +97,7 @@ impl WorkingValue {
             Self::Note(position, _) => WorkingKey::Note(*position),
             Self::Payment(payment) => WorkingKey::Payment(payment.call.instruction.id),
             Self::Job(job) => WorkingKey::Job(job.get_id()),
+            Self::NoticeV1(notice) => WorkingKey::Notice(PendingNotice::from(*notice).get_commitment()),
             Self::Notice(notice) => WorkingKey::Notice(notice.get_commitment()),
             Self::Unacknowledged(id, _) => WorkingKey::Unacknowledged(*id),
             Self::UnrecordedAlias(alias) => WorkingKey::UnrecordedAlias(*alias),

@@ -55,7 +55,7 @@ pub(crate) fn apply_restart(account: &mut Account, step: &mut Step, restart: &Re
     account.request_ids.invalidate_requests();
     (account.scanner, account.import) = Default::default();
     account.jobs.restart_jobs();
-    account.notices.restart_lookup();
+    account.notices.restart_lookups(step);
     scan::mark_behind(account);
     account.progress.is_imported = false;
     // The lost blocks may have announced the use of other subaccounts to only some copies.

@@ -54,6 +54,9 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
             Some(Head { state, position, sequence, time_ms, settlement_time_ms, gathering_start_ms, is_parallel });
         if !is_own {
             revocation::record_copy(account);
+            if (state.subaccount, state.counter) == (Subaccount::MAIN, 1) {
+                step.report_event(crate::Event::FoundOpening);
+            }
         }
         attempts::end_attempt(account, step, state.subaccount);
         for &position in &absorbed_positions {

@@ -4,17 +4,18 @@
 
 use crate::jobs::{Job, JobId};
 use crate::notes::PositionUse;
-use crate::notices::{AnnouncedPayment, watch_payment};
+use crate::notices::{AnnouncedPayment, AnnouncedPaymentV1, watch_payment};
 use crate::receiving::Reception;
-use crate::records::{FORMAT_VERSION, IndexKey};
+use crate::records::IndexKey;
 use crate::step::Step;
-use crate::{Account, PaymentId, paid_ids, scan};
+use crate::{Account, Event, PaymentId, paid_ids, scan};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::Amount;
 use septet_crypto::encoding::{decode_versioned, encode_versioned};
+use septet_crypto::{Amount, DecodeError};
 use septet_ledger::Sequence;
 
-const ANNOUNCED_PAYMENT_BYTES: usize = 80;
+const SNAPSHOT_VERSION: u8 = 2;
+const ANNOUNCED_PAYMENT_BYTES: usize = 88;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Snapshot {
@@ -23,22 +24,38 @@ pub(crate) struct Snapshot {
     /// The received payments whose position is not known yet.
     sequences: Vec<Sequence>,
     announced_payments: Vec<AnnouncedPayment>,
-    may_lack_payments: bool,
+    /// The lowest `min_position` of the notices that did not fit, or `u64::MAX`.
+    gap_start: u64,
+    /// The number of the last restart of the ledger that the notices' positions and `gap_start` reflect.
+    restart_count: u32,
     /// The aliases and the markers that the ledger lacks, as it does during a freeze.
     aliases: Vec<PaymentId>,
+}
+
+impl Snapshot {
+    fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        if bytes.first() != Some(&1) {
+            return decode_versioned(SNAPSHOT_VERSION, bytes);
+        }
+        let (positions, sequences, payments, has_gap, aliases): (_, _, Vec<AnnouncedPaymentV1>, bool, _) =
+            decode_versioned(1, bytes)?;
+        let announced_payments = payments.into_iter().map(Into::into).collect();
+        let gap_start = if has_gap { 0 } else { u64::MAX };
+        Ok(Self { positions, sequences, announced_payments, gap_start, restart_count: 0, aliases })
+    }
 }
 
 impl Account {
     /// Returns the snapshot with which the driver acknowledges all messages that it has passed to the core.
     ///
-    /// `None` means that it would exceed `max_bytes`. The messages must then stay until more notes are absorbed. It
-    /// omits a provisional gap, which only the driver of another copy could decide.
+    /// `None` means that it would exceed `max_bytes`. The messages must then stay until more notes are absorbed.
     pub fn create_snapshot(&self, max_bytes: usize) -> Option<Vec<u8>> {
         let mut snapshot = Snapshot {
             positions: self.notes.list_positions(0).take(max_bytes).collect(),
             sequences: Vec::new(),
             announced_payments: Vec::new(),
-            may_lack_payments: self.progress.may_lack_payments,
+            gap_start: if self.progress.may_lack_payments { 0 } else { u64::MAX },
+            restart_count: self.progress.restart_count,
             aliases: Vec::new(),
         };
         for id in self.jobs.list_reads().take(max_bytes) {
@@ -49,23 +66,23 @@ impl Account {
             }
         }
         // A flood of notices must not keep the mailbox full.
-        let free_bytes = max_bytes.checked_sub(encode_versioned(FORMAT_VERSION, &snapshot).len())?;
+        let free_bytes = max_bytes.checked_sub(encode_versioned(SNAPSHOT_VERSION, &snapshot).len())?;
         // Aliases get at most half of the rest, so that they leave room for notices.
         snapshot.aliases.extend(self.payments.list_unrecorded_aliases().take(free_bytes / 2 / size_of::<PaymentId>()));
         let free_bytes = free_bytes - size_of_val(snapshot.aliases.as_slice());
         let mut payments = self.notices.list_payments();
         snapshot.announced_payments.extend(payments.by_ref().take(free_bytes / ANNOUNCED_PAYMENT_BYTES));
-        snapshot.may_lack_payments |= payments.next().is_some();
-        Some(encode_versioned(FORMAT_VERSION, &snapshot))
+        snapshot.gap_start = payments.map(|payment| payment.min_position).fold(snapshot.gap_start, u64::min);
+        Some(encode_versioned(SNAPSHOT_VERSION, &snapshot))
     }
 }
 
 pub(crate) fn merge_snapshot(account: &mut Account, step: &mut Step, bytes: &[u8]) {
-    let Ok(snapshot) = decode_versioned::<Snapshot>(FORMAT_VERSION, bytes) else {
-        account.progress.may_lack_payments = true;
-        return;
-    };
-    account.progress.may_lack_payments |= snapshot.may_lack_payments;
+    let Ok(snapshot) = Snapshot::decode(bytes) else { return step.report_event(Event::FoundGap { min_position: 0 }) };
+    let max_position = if snapshot.restart_count == account.progress.restart_count { u64::MAX } else { 0 };
+    if snapshot.gap_start != u64::MAX {
+        step.report_event(Event::FoundGap { min_position: snapshot.gap_start.min(max_position) });
+    }
     for position in snapshot.positions {
         if PositionUse::read(step, position).note.is_none() {
             account.jobs.add_job(step, Job::ReadOutput(position));
@@ -79,7 +96,8 @@ pub(crate) fn merge_snapshot(account: &mut Account, step: &mut Step, bytes: &[u8
                 .add_job(step, Job::LocateOutput { sequence, amount: Amount::ZERO, receipt, excluded_positions });
         }
     }
-    for payment in snapshot.announced_payments {
+    for mut payment in snapshot.announced_payments {
+        payment.min_position = payment.min_position.min(max_position);
         watch_payment(account, step, payment, None);
     }
     snapshot.aliases.into_iter().for_each(|alias| merge_alias(account, step, alias));

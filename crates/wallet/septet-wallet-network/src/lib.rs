@@ -27,7 +27,7 @@ mod witness;
 pub use banks::{Banks, ConnectionSettings, DelayHandler, is_outdated, reject_response};
 pub use error::NetworkError;
 pub use lookups::SearchCursor;
-pub use mail::{MAX_SNAPSHOT_BYTES, Mail, MailListener, MailProgress, SnapshotContent};
+pub use mail::{Mail, MailListener, MailProgress, SnapshotContent};
 pub use network::{Network, list_restarts};
 pub use records::RecordChange;
 pub use septet_oblivious::{Statistics, Traffic};

@@ -157,8 +157,9 @@ impl Network {
         }
     }
 
-    pub(crate) async fn find_notices(&self, nullifiers: &[Nullifier]) -> Result<Answer> {
-        let (matches, horizon) = self.look_up_nullifiers(nullifiers, None).await?;
+    pub(crate) async fn find_notices(&self, nullifiers: &[Nullifier], min_position: u64) -> Result<Answer> {
+        let start = Some(min_position).max(self.get_registration().map(|registration| registration.position));
+        let (matches, horizon) = self.look_up_nullifiers(nullifiers, start).await?;
         let positions = Vec::from_iter(matches.iter().map(|found| found.position + 1));
         let mut outputs = Vec::new();
         for delivery in self.fetch_outputs(&horizon, positions).await? {
@@ -313,23 +314,12 @@ impl Network {
         Ok((deliveries, SearchCursor { time_ms: horizon.time_ms, note_count: Some(note_count), restart_time_ms }))
     }
 
-    /// Downloads the outputs from `start` to the end of its window, and returns the account's own with the next start.
-    ///
-    /// It needs no host, and the banks learn nothing but `start`.
-    pub async fn scan_outputs(&self, start: u64) -> Result<(Vec<Delivery>, Option<u64>)> {
-        let (deliveries, end, note_count) = self.read_consistently(|| self.scan_window(start, u64::MAX)).await?;
-        Ok((deliveries, (end < note_count).then_some(end)))
-    }
-
-    /// Returns the account's outputs, the end of the scan and that of the ledger. It fails if over `max_count` remain.
-    pub(crate) async fn scan_window(&self, start: u64, max_count: u64) -> Result<(Vec<Delivery>, u64, u64)> {
+    /// Returns the account's outputs from `start` to the end of its window, that end, and the end of the ledger.
+    pub(crate) async fn scan_window(&self, start: u64) -> Result<(Vec<Delivery>, u64, u64)> {
         let banks = self.shared.create_bank_session();
         let note_count = self.fetch_horizon(&banks).await?.anchor.note_count;
         if start >= note_count {
             return Ok((Vec::new(), start, note_count));
-        } else if note_count - start > max_count {
-            let count = note_count - start;
-            return Err(NetworkError::Unavailable(format!("{count} outputs are unread, expected at most {max_count}")));
         }
         let end = get_window(start, note_count).end;
         let (entries, keys) = (banks.fetch_outputs(start..end).await?, self.state.keys.clone());

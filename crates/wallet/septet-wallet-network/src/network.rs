@@ -13,7 +13,7 @@ use septet_account::{Answer, Keys, Request, RestartCutoff};
 use septet_ledger::CommitteeChain;
 use septet_mailbox::FreezeView;
 use septet_mailbox_client::SharedTiles;
-use std::sync::Arc;
+use std::sync::{Arc, atomic::AtomicBool};
 
 pub(crate) struct WalletState {
     pub keys: Arc<Keys>,
@@ -27,6 +27,8 @@ pub(crate) struct WalletState {
     /// Held while the freeze view is updated.
     pub freeze_lock: tokio::sync::Mutex<()>,
     pub outbox: Mutex<Outbox>,
+    /// Whether the process has listened for mail, so that its reads mark no moment.
+    pub is_listening: AtomicBool,
     pub output_queue: OutputQueue,
     pub page_runs: Mutex<PageRuns>,
     pub public_search: Mutex<Option<Box<PublicSearch>>>,
@@ -60,6 +62,7 @@ impl Network {
             tiles: Arc::default(),
             freeze_lock: Default::default(),
             outbox: Mutex::default(),
+            is_listening: AtomicBool::default(),
             output_queue: OutputQueue::default(),
             page_runs: Mutex::default(),
             public_search: Mutex::default(),
@@ -134,8 +137,11 @@ impl Network {
                 Box::pin(self.read_consistently(|| self.find_submitted(&nullifiers))).await
             }
             Request::FindStates(nullifiers) => Box::pin(self.read_consistently(|| self.find_states(&nullifiers))).await,
-            Request::FindNotices(nullifiers) => {
-                Box::pin(self.read_consistently(|| self.find_notices(&nullifiers))).await
+            Request::FindNotices { nullifiers, min_position } => {
+                let restart_time_ms = self.get_restart_time_ms();
+                // A restart can reassign positions.
+                let get_start = || if self.get_restart_time_ms() == restart_time_ms { min_position } else { 0 };
+                Box::pin(self.read_consistently(|| self.find_notices(&nullifiers, get_start()))).await
             }
             Request::FindFreeze { since_version } => Box::pin(self.find_freeze(since_version)).await,
             Request::ReadOutput(position) => {
@@ -156,7 +162,8 @@ impl Network {
 #[expect(dead_code)]
 fn require_send(network: &Network, request: Request, listener: &mut crate::MailListener) -> impl Send {
     let requests = (network.answer_request(request), network.prefetch_witness(), network.complete_paths(&[], &[]));
-    let mail = (network.read_mail(false), listener.wait_for_mail(), network.store_snapshot(Vec::new(), false));
+    let mail =
+        (network.read_mail(), listener.wait_for_mail(), network.store_snapshot(&|_| None, false), network.scan_gaps());
     let searches = (network.find_public_notes(true), network.find_request_payments(&[]), network.scan_outputs(0));
     (requests, mail, searches, network.wait_for_registration(), network.retry_deliveries())
 }

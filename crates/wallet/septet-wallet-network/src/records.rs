@@ -1,4 +1,4 @@
-//! The small records that the driver keeps between two processes. Each can be lost, at the cost of some requests.
+//! The small records that the driver keeps between two processes. It saves them with the step that they follow.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::encoding::{decode_versioned, encode_versioned};
@@ -29,9 +29,9 @@ pub(crate) enum Key {
     FreezeView,
     /// The complete nodes in the path of a position.
     Path(u64),
-    /// The progress at the host with this name.
+    /// The progress of version 0.4.0 at the host with this name.
     Mailbox(String),
-    /// The writes of a receipt that a host has not acknowledged, by the receipt's hash.
+    /// The write of version 0.4.0 that a host has not acknowledged, by the receipt's hash.
     Delivery(Digest),
     Registration,
     Cohort,
@@ -47,14 +47,18 @@ pub(crate) enum Key {
     ScannedStates,
     /// The lowest end of a search for states since that position was set.
     StateHorizon,
-    /// The host whose mailbox decides whether a gap at the other host has lost messages.
+    /// The host for which version 0.4.0 was waiting after a loss at the other host.
     AwaitedHost,
-    /// The names of the hosts whose mailboxes the last attempt has not read to their end.
+    /// The hosts whose mailboxes version 0.4.0 had not read to their end.
     UnreadHosts,
     /// The checkpoints that show whether the ledger is quiet.
     LedgerActivity,
     /// The name of the host that has supplied [`Self::FreezeView`], or `None` if the banks have.
     FreezeSupplier,
+    /// The progress at all hosts, and the gaps.
+    Coverage,
+    /// A receipt that one of the payee's hosts lacks, by its hash.
+    Receipt(Digest),
 }
 
 impl Key {

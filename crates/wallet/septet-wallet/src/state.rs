@@ -1,10 +1,16 @@
 //! What the driver stores beside the core's records, and the status that both give.
 
-use crate::records::{Partition, Records, Write, decode_value, encode_value};
+use crate::records::{Partition, Records, Write};
 use crate::{FeedCursor, Profile, Result};
+use anyhow::Context as _;
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_account::{Account, Keys, Ledger, Settings, Table};
+use septet_account::{Account, Event, Keys, Ledger, Settings, Table};
 use septet_crypto::EscrowPoint;
+use septet_crypto::encoding::{decode_versioned, encode_versioned};
+use septet_wallet_network::Network;
+
+/// The first byte of the stored [`DriverState`].
+const STATE_VERSION: u8 = 2;
 
 /// The default is the state of a wallet that has only its seed, which may have been used before.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -33,16 +39,47 @@ pub(crate) struct DriverState {
     pub feed_end: FeedCursor,
     /// The end of the events that the user has seen.
     pub reported_cursor: FeedCursor,
+    /// See [`Status::unscanned_count`].
+    pub unscanned_count: u64,
 }
 
 impl DriverState {
     pub fn read(records: &Records) -> Result<Self> {
-        let value = records.read_value(Partition::DRIVER, &[])?;
-        Ok(value.map(|bytes| decode_value(&bytes)).transpose()?.unwrap_or_default())
+        let Some(mut bytes) = records.read_value(Partition::DRIVER, &[])? else { return Ok(Self::default()) };
+        // Version 1 lacks the last field.
+        if let Some(version @ 1) = bytes.first_mut() {
+            *version = STATE_VERSION;
+            bytes.extend(0u64.to_le_bytes());
+        }
+        Ok(decode_versioned(STATE_VERSION, &bytes).context("cannot decode the state of the wallet")?)
     }
 
     pub fn to_write(self) -> Write {
-        (Partition::DRIVER, Vec::new(), Some(encode_value(&self)))
+        (Partition::DRIVER, Vec::new(), Some(encode_versioned(STATE_VERSION, &self)))
+    }
+
+    /// Copies what the positions that `network` has covered mean for the balance.
+    pub fn update_coverage(&mut self, network: &Network) {
+        (self.has_unread_mailbox, self.unscanned_count) =
+            (network.has_unread_mailbox(), network.count_unscanned_outputs());
+    }
+
+    /// Passes `network` the gaps in the `events` of a step, whose changes are about to be saved.
+    pub fn record_gaps(&mut self, network: &Network, events: &[Event]) {
+        let get_note_count =
+            || network.get_shared().get_checkpoint().map_or(self.synced_note_count, |known| known.note_count);
+        let gap_starts = events.iter().filter_map(|event| match *event {
+            Event::FoundGap { min_position } => Some(min_position),
+            _ => None,
+        });
+        let gap_start = gap_starts.min().inspect(|&start| network.record_gap(start..get_note_count()));
+        let has_earlier_copy = !self.is_complete && events.iter().any(|event| matches!(event, Event::FoundOpening));
+        if has_earlier_copy {
+            network.require_snapshot(get_note_count());
+        }
+        if has_earlier_copy || gap_start.is_some() {
+            self.update_coverage(network);
+        }
     }
 
     /// Loads the core, unless the escrow key is still unknown.
@@ -77,7 +114,8 @@ pub struct Status {
     pub is_frozen: bool,
     /// Whether the wallet is still recovering earlier operations, so that the balance may be too high or too low.
     pub is_restoring: bool,
-    /// The number of outputs among which only a scan may find a payment. It is 0 unless a mailbox has lost messages.
+    /// The number of outputs among which only a scan may find a payment. It is 0 unless two mailboxes lack the
+    /// messages of the same period.
     pub unscanned_count: u64,
     /// Whether the last attempt to read one of the mailboxes has failed, so that payments that only it has are missing.
     pub has_unread_mailbox: bool,
@@ -111,7 +149,11 @@ impl Status {
             is_registered: account.is_started(),
             is_restoring: status.is_restoring || account.is_imported() && balance.is_restoring,
             is_opened: account.is_imported(),
-            unscanned_count: if balance.may_lack_payments { state.synced_note_count } else { 0 },
+            unscanned_count: if account.has_unconverted_gap() {
+                state.synced_note_count
+            } else {
+                state.unscanned_count
+            },
             ..status
         }
     }

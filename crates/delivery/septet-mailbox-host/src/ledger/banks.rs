@@ -71,7 +71,8 @@ impl Banks {
         // A bank that lags can send an outdated proof, which is no reason to distrust its checkpoints.
         let committee = CurrentCommittee(state.committees.clone());
         let directory = proof.and_then(|proof| proof.verify(state.committees.get_genesis(), &committee).ok());
-        let is_newer = |new: &VerifiedDirectory| state.directory.as_ref().is_none_or(|old| old.version < new.version);
+        // An equal version brings a certificate of the current committee, which wallets require.
+        let is_newer = |new: &VerifiedDirectory| state.directory.as_ref().is_none_or(|old| old.version <= new.version);
         state.directory = directory.filter(is_newer).or(state.directory.take());
         Ok(has_changed)
     }

@@ -117,6 +117,9 @@ impl Mailboxes {
             MailboxError::TooLarge { .. } => Refusal::new(RefusalCode::TooLarge, error),
             _ => Refusal::new(RefusalCode::MalformedRequest, error),
         })?;
+        if message.is_overflow_marker() {
+            return Err(Refusal::new(RefusalCode::MalformedRequest, "only the host writes an overflow marker"));
+        }
         self.require_free_space()?;
         let size = message.as_bytes().len();
         self.queue.run_command(mailbox_id, Command::Append(message.compute_id(&mailbox_id), message), size).await

@@ -1,4 +1,6 @@
-//! Deletes expired messages and abandoned mailboxes.
+//! Makes room on a full disk. Otherwise only its owner deletes a message, which may be the only trace of a payment.
+
+use std::sync::atomic::Ordering;
 
 use futures::{StreamExt as _, TryStreamExt as _, stream};
 use metrics::{counter, gauge};
@@ -35,10 +37,12 @@ impl Mailboxes {
         Ok(())
     }
 
+    /// Anyone can write to any id, so a full disk loses the old messages of mailboxes that no owner has ever updated.
     async fn expire_mailbox(&self, id: MailboxId, mut head: Head, time_ms: u64) -> Result<(), Refusal> {
-        let [message_limit_ms, mailbox_limit_ms] =
-            [self.limits.message_retention_days, self.limits.snapshot_retention_days]
-                .map(|days| time_ms.saturating_sub(u64::from(days.get()) * DAY_MS));
+        if head.snapshot_version > 0 || !self.is_disk_full.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let message_limit_ms = time_ms.saturating_sub(u64::from(self.limits.message_retention_days.get()) * DAY_MS);
         while head.count_messages() > 0 && head.start_time_ms < message_limit_ms {
             let messages;
             (head, messages) = self.read_messages(id, 0, PAGE_MESSAGE_COUNT).await?;
@@ -49,9 +53,6 @@ impl Mailboxes {
             let command = Command::Update { snapshot: None, start: Some((head.start, head.start_time_ms)) };
             self.queue.run_command(id, command, count * DELETION_SIZE).await?;
             counter!("septet_mailbox_expired_messages_total").increment(count as u64);
-        }
-        if head.count_messages() == 0 && head.write_time_ms < mailbox_limit_ms {
-            self.queue.run_command(id, Command::Delete { write_time_ms: head.write_time_ms }, 0).await?;
         }
         Ok(())
     }

@@ -17,8 +17,6 @@ pub enum Command {
     Append(MessageId, SealedMessage),
     /// Stores `snapshot`, and deletes the messages before `start`: a position of this mailbox, and its message's time.
     Update { snapshot: Option<SealedSnapshot>, start: Option<(Cursor, u64)> },
-    /// Deletes a mailbox that is empty and still has this `write_time_ms`.
-    Delete { write_time_ms: u64 },
 }
 
 pub struct Batch {
@@ -35,6 +33,27 @@ pub struct Changes {
     pub snapshots: BTreeMap<MailboxId, Option<SealedSnapshot>>,
     pub new_messages: Vec<(MailboxId, MessageId, StoredMessage)>,
     pub deleted_messages: Vec<(MailboxId, Range<u64>)>,
+}
+
+impl Changes {
+    fn append_message(
+        &mut self,
+        id: MailboxId,
+        head: &mut Head,
+        message_id: MessageId,
+        message: SealedMessage,
+        time_ms: u64,
+    ) {
+        self.new_messages.push((id, message_id, StoredMessage { cursor: head.end, time_ms, message }));
+        head.start_time_ms = if head.count_messages() == 0 { time_ms } else { head.start_time_ms };
+        (head.end, head.write_time_ms) = (head.end.append_message(&message_id), time_ms);
+    }
+
+    /// Appends the message that shows the owner that the mailbox has refused writes.
+    fn append_overflow_marker(&mut self, id: MailboxId, head: &mut Head, time_ms: u64) {
+        let marker = SealedMessage::create_overflow_marker(head.end.index);
+        self.append_message(id, head, marker.compute_id(&id), marker, time_ms);
+    }
 }
 
 impl Batch {
@@ -61,14 +80,17 @@ impl Batch {
             match command {
                 Command::Append(message_id, _) if known_ids.contains(&message_id) => {}
                 Command::Append(..) if head.count_messages() >= max_message_count => {
+                    // Only the marker takes a mailbox beyond its quota.
+                    if head.count_messages() == max_message_count {
+                        changes.append_overflow_marker(id, &mut head, time_ms);
+                        changes.heads.insert(id, Some(head));
+                    }
                     let message = format!("the mailbox has reached its quota of {max_message_count} messages");
                     return Err(Refusal::new(RefusalCode::MailboxFull, message));
                 }
                 Command::Append(message_id, message) => {
                     known_ids.insert(message_id);
-                    changes.new_messages.push((id, message_id, StoredMessage { cursor: head.end, time_ms, message }));
-                    head.start_time_ms = if head.count_messages() == 0 { time_ms } else { head.start_time_ms };
-                    (head.end, head.write_time_ms) = (head.end.append_message(&message_id), time_ms);
+                    changes.append_message(id, &mut head, message_id, message, time_ms);
                 }
                 Command::Update { snapshot, start } => {
                     if let Some(snapshot) = snapshot {
@@ -85,16 +107,14 @@ impl Batch {
                         start.filter(|(cursor, _)| (head.start.index + 1..=head.end.index).contains(&cursor.index))
                     {
                         changes.deleted_messages.push((id, head.start.index..start.0.index));
+                        let has_overflow = head.count_messages() > max_message_count;
                         (head.start, head.start_time_ms) = start;
+                        // The refusals have continued since the owner read the first marker.
+                        if has_overflow && head.count_messages() < max_message_count {
+                            changes.append_overflow_marker(id, &mut head, time_ms);
+                        }
                     }
                 }
-                Command::Delete { write_time_ms }
-                    if head.write_time_ms == write_time_ms && head.count_messages() == 0 =>
-                {
-                    head = Head::default();
-                    changes.snapshots.insert(id, None);
-                }
-                Command::Delete { .. } => {}
             }
             changes.heads.insert(id, (head != Head::default()).then_some(head));
             Ok(())

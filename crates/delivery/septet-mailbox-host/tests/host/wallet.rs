@@ -6,15 +6,15 @@ use parking_lot::Mutex;
 use septet_account::{Input, Keys, Notice, Request};
 use septet_crypto::{Amount, BankId, Note, Nullifier, encode};
 use septet_mailbox::{
-    Cursor, GetContext, HostRequest as _, Message, OwnerCommand, OwnerKey, OwnerRequest, OwnerResponse, Page, Refusal,
-    RefusalCode, WriteMessage,
+    Cursor, GetContext, HostRequest as _, Mailbox, Message, OwnerCommand, OwnerKey, OwnerRequest, OwnerResponse, Page,
+    Refusal, RefusalCode, WriteMessage,
 };
 use septet_wallet_network::{ConnectionSettings, Mail, Network as WalletNetwork, SharedNetwork};
 use tokio::runtime::Handle;
 
 use crate::{
     delivery::create_receipt,
-    network::{Forgery, Network, TIMEOUT, change_response, wait_until},
+    network::{Forgery, HOST_NAMES, Network, TIMEOUT, change_response, wait_until},
 };
 
 type Records = std::collections::BTreeMap<Vec<u8>, Vec<u8>>;
@@ -103,7 +103,7 @@ fn list_amounts(inputs: &[Input]) -> std::collections::BTreeSet<u64> {
 async fn read_all_mail(wallet: &WalletNetwork) -> Vec<Input> {
     let mut all_inputs = Vec::new();
     loop {
-        let Mail { inputs, has_more, progress, .. } = wallet.read_mail(false).await.unwrap();
+        let Mail { inputs, has_more, progress, .. } = wallet.read_mail().await.unwrap();
         all_inputs.extend(inputs);
         wallet.accept_mail(progress);
         if !has_more {
@@ -117,16 +117,16 @@ async fn continues_from_its_records_and_merges_another_copy() {
     let ((network, _), mut records) = (start_network().await, Records::new());
     let (payer, payee) = (open_wallet(&network, 1, &records), open_wallet(&network, 2, &records));
     store_notice(&payer, 1).await;
-    assert_eq!(list_amounts(&payee.read_mail(false).await.unwrap().inputs), [1].into());
+    assert_eq!(list_amounts(&payee.read_mail().await.unwrap().inputs), [1].into());
     assert_eq!(list_amounts(&read_all_mail(&payee).await), [1].into(), "mail that was not accepted comes again");
-    payee.store_snapshot(vec![7], false).await.unwrap();
+    payee.store_snapshot(&|_| Some(vec![7]), true).await.unwrap();
     save_changes(&payee, &mut records);
 
     let payee = open_wallet(&network, 2, &records);
     assert!(read_all_mail(&payee).await.is_empty());
     assert_eq!(payee.get_shared().get_statistics().sum_traffic("relay/").request_count, 0, "the keys are stored");
 
-    let mail = open_wallet(&network, 2, &Records::new()).read_mail(false).await.unwrap();
+    let mail = open_wallet(&network, 2, &Records::new()).read_mail().await.unwrap();
     assert!(mail.has_other_copy);
     assert!(mail.inputs.iter().all(|input| matches!(input, Input::MergeSnapshot(content) if content == &[7])));
 }
@@ -150,7 +150,7 @@ async fn receives_from_the_other_host_whatever_one_claims() {
         while !list_amounts(&listener.wait_for_mail().await.inputs).contains(&amount) {}
         let inputs = read_all_mail(&payee).await;
         assert!(list_amounts(&inputs).contains(&amount));
-        assert!(!inputs.iter().any(|input| matches!(input, Input::RecordGap)), "lie {amount}");
+        assert!(payee.count_unscanned_outputs() == 0, "lie {amount}");
     }
 }
 
@@ -159,7 +159,8 @@ async fn create_payee_with_unread_notice(network: &Network) -> WalletNetwork {
     let settings = ConnectionSettings { timeout_seconds: TIMEOUT.as_secs() as u32, ..Default::default() };
     let shared = SharedNetwork::new(network.file.clone().into(), settings).unwrap();
     let payee = WalletNetwork::new(shared, create_keys(2), Records::new());
-    payee.store_snapshot(vec![7], false).await.unwrap();
+    payee.prefetch_witness().await.unwrap();
+    payee.store_snapshot(&|_| Some(vec![7]), true).await.unwrap();
     store_notice_at_both_hosts(network).await;
     payee
 }
@@ -175,10 +176,6 @@ async fn store_notice_at_both_hosts(network: &Network) {
     assert!(delivery.is_complete());
 }
 
-fn list_gap_inputs(inputs: &[Input]) -> Vec<String> {
-    inputs.iter().map(|input| format!("{input:?}")).filter(|name| name.ends_with("Gap")).collect()
-}
-
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn waits_for_a_slow_host_if_the_other_has_a_gap() {
     let (network, set_forgeries) = start_network_with_forgeries().await;
@@ -187,7 +184,7 @@ async fn waits_for_a_slow_host_if_the_other_has_a_gap() {
     set_forgeries([forge_empty_mailbox(), delay_response]);
     let inputs = read_all_mail(&payee).await;
     assert_eq!(list_amounts(&inputs), [1].into());
-    assert_eq!(list_gap_inputs(&inputs), ["ClearProvisionalGap"]);
+    assert_eq!(payee.count_unscanned_outputs(), 0);
 }
 
 /// The first host answers as if it had been down during the delivery. The second one's late context makes it suspected.
@@ -235,7 +232,7 @@ async fn reads_one_host_at_a_high_latency_while_the_other_hangs() {
     let withhold_response = forge_pages(move |_| _ = tokio::task::block_in_place(|| receiver.lock().recv()));
     set_forgeries([Some(delay_response), withhold_response]);
     // A search at the banks that ends after the timeout cancels the read in the same way.
-    let read_mail = async || tokio::time::timeout(payee.get_shared().get_timeout(), payee.read_mail(false)).await;
+    let read_mail = async || tokio::time::timeout(payee.get_shared().get_timeout(), payee.read_mail()).await;
     wait_until(async || matches!(read_mail().await, Ok(Ok(mail)) if list_amounts(&mail.inputs).contains(&1))).await;
 }
 
@@ -276,54 +273,109 @@ async fn reports_an_unread_mailbox_until_its_host_answers() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn keeps_a_gap_provisional_until_the_other_host_answers() {
     let (network, set_forgeries) = start_network_with_forgeries().await;
-    let payee = create_payee_with_unread_notice(&network).await;
     let (empty, invalid) = (forge_empty_mailbox, forge_invalid_responses);
+    let payee = create_payee_with_unread_notice(&network).await;
     let steps = [
-        ([empty(), invalid()], Some("RecordProvisionalGap")),
-        ([None, invalid()], None),
-        ([invalid(), None], Some("ClearProvisionalGap")),
-        ([invalid(), None], None),
-        ([invalid(), empty()], Some("RecordProvisionalGap")),
-        ([empty(), invalid()], Some("RecordGap")),
-        ([invalid(), None], None),
-        ([empty(), empty()], Some("RecordGap")),
+        ([empty(), invalid()], true),
+        ([None, invalid()], true),
+        ([invalid(), None], false),
+        ([invalid(), None], false),
+        ([invalid(), empty()], true),
+        ([empty(), invalid()], true),
+        ([invalid(), None], true),
+        ([None, None], true),
     ];
     for (index, (forgeries, expected)) in steps.into_iter().enumerate() {
         set_forgeries(forgeries);
-        assert_eq!(list_gap_inputs(&read_all_mail(&payee).await), Vec::from_iter(expected), "step {index}");
+        read_all_mail(&payee).await;
+        assert_eq!(payee.count_unscanned_outputs() > 0, expected, "step {index}");
     }
+}
 
-    // A shop syncs once, and then only listens.
-    set_forgeries([empty(), invalid()]);
-    assert_eq!(list_gap_inputs(&read_all_mail(&payee).await), ["RecordProvisionalGap"]);
+/// A shop syncs once, and then only listens.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ends_a_provisional_gap_while_it_listens() {
+    let (network, set_forgeries) = start_network_with_forgeries().await;
+    let payee = create_payee_with_unread_notice(&network).await;
+    set_forgeries([forge_empty_mailbox(), forge_invalid_responses()]);
+    read_all_mail(&payee).await;
+    assert_eq!(payee.count_unscanned_outputs(), 9);
     set_forgeries([None, None]);
-    store_notice(&open_wallet(&network, 1, &Records::new()), 2).await;
-    let mut listener = payee.listen_for_mail(true);
-    let wait_for_gap_input = async {
-        loop {
-            let names = list_gap_inputs(&listener.wait_for_mail().await.inputs);
-            if !names.is_empty() {
-                return names;
-            }
+    let mut listener = payee.listen_for_mail(false);
+    let accept_mail = async {
+        while payee.count_unscanned_outputs() > 0 {
+            payee.accept_mail(listener.wait_for_mail().await.progress);
         }
     };
-    assert_eq!(tokio::time::timeout(TIMEOUT, wait_for_gap_input).await.unwrap(), ["ClearProvisionalGap"]);
+    tokio::time::timeout(TIMEOUT, accept_mail).await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn requires_a_snapshot_of_the_other_host_after_a_restore_from_an_empty_mailbox() {
     let (network, set_forgeries) = start_network_with_forgeries().await;
     create_payee_with_unread_notice(&network).await;
-    for (forgery, expected) in [(None, "ClearProvisionalGap"), (forge_empty_mailbox(), "RecordGap")] {
+    for (forgery, expected) in [(None, 0), (forge_empty_mailbox(), 9)] {
         let (payee, mut records) = (open_wallet(&network, 2, &Records::new()), Records::new());
         set_forgeries([forge_empty_mailbox(), forge_invalid_responses()]);
-        let mail = payee.read_mail(true).await.unwrap();
-        assert_eq!(list_gap_inputs(&mail.inputs), ["RecordProvisionalGap"]);
-        payee.accept_mail(mail.progress);
+        payee.prefetch_witness().await.unwrap();
+        read_all_mail(&payee).await;
+        payee.require_snapshot(9);
+        assert_eq!(payee.count_unscanned_outputs(), 9);
         save_changes(&payee, &mut records);
         set_forgeries([forge_invalid_responses(), forgery]);
-        assert_eq!(list_gap_inputs(&read_all_mail(&open_wallet(&network, 2, &records)).await), [expected]);
+        let payee = open_wallet(&network, 2, &records);
+        payee.prefetch_witness().await.unwrap();
+        read_all_mail(&payee).await;
+        assert_eq!(payee.count_unscanned_outputs(), expected);
     }
+}
+
+/// Both hosts answer as if a message after the snapshot had expired.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_the_messages_that_are_missing_after_the_snapshot_of_another_copy() {
+    let (network, set_forgeries) = start_network_with_forgeries().await;
+    create_payee_with_unread_notice(&network).await;
+    let expire_message = || forge_pages(|page| (page.start.index, page.messages) = (1, Vec::new()));
+    set_forgeries([expire_message(), expire_message()]);
+    let restored = open_wallet(&network, 2, &Records::new());
+    read_all_mail(&restored).await;
+    assert_eq!(restored.count_unscanned_outputs(), 9);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn acknowledges_messages_that_do_not_decrypt() {
+    let (network, _) = start_network().await;
+    let (payee, key) = (create_payee_with_unread_notice(&network).await, create_keys(2).get_address().encryption_key);
+    read_all_mail(&payee).await;
+    payee.store_snapshot(&|_| Some(vec![7]), true).await.unwrap();
+    for host in HOST_NAMES {
+        let mailbox =
+            Mailbox { ledger_id: network.file.genesis.get_ledger_id(), host: host.into(), encryption_key: key };
+        let write = WriteMessage { mailbox_id: mailbox.compute_id(), message: vec![1; 256] };
+        network.client.send_request(host, &write).await.unwrap();
+    }
+    assert!(read_all_mail(&payee).await.is_empty());
+    payee.store_snapshot(&|_| Some(vec![7]), false).await.unwrap();
+    let key = OwnerKey::new(create_keys(2).get_decryption_key().as_bytes());
+    for session in network.client.open_sessions(&key).unwrap() {
+        let inbox = session.read_messages(Cursor::default(), Duration::ZERO).await.unwrap();
+        assert_eq!((inbox.start.index, inbox.invalid_count), (2, 0));
+    }
+    payee.store_snapshot(&|_| panic!("both hosts have the newest snapshot"), false).await.unwrap();
+}
+
+/// Each host takes longer than the six hedge delays after which a payer used to submit without its notice.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn waits_for_a_slow_host_to_store_a_notice() {
+    let (network, set_forgeries) = start_network_with_forgeries().await;
+    let settings = ConnectionSettings { timeout_seconds: TIMEOUT.as_secs() as u32, ..Default::default() };
+    let shared = SharedNetwork::new(network.file.clone().into(), settings).unwrap();
+    let payer = WalletNetwork::new(shared, create_keys(1), Records::new());
+    payer.prefetch_witness().await.unwrap();
+    let delay_response: Forgery =
+        Arc::new(|_, _| tokio::task::block_in_place(|| std::thread::sleep(Duration::from_secs(3))));
+    set_forgeries([Some(delay_response.clone()), Some(delay_response)]);
+    store_notice(&payer, 1).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -393,4 +445,56 @@ async fn repeats_a_receipt_with_the_same_bytes_until_both_hosts_have_it() {
     for session in network.client.open_sessions(&key).unwrap() {
         assert_eq!(session.read_messages(Cursor::default(), Default::default()).await.unwrap().messages.len(), 1);
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn leaves_the_mailboxes_unread_if_no_host_answers_on_a_large_ledger() {
+    let (network, set_forgeries) = start_network_with_forgeries().await;
+    let payee = create_payee_with_unread_notice(&network).await;
+    network.ledger.send_modify(|ledger| ledger.append_block(9..70_000, &[]));
+    network.wait_for_context().await;
+    payee.prefetch_witness().await.unwrap();
+    set_forgeries([forge_invalid_responses(), forge_invalid_responses()]);
+    assert!(read_all_mail(&payee).await.is_empty() && payee.has_unread_mailbox());
+    assert_eq!(payee.count_unscanned_outputs(), 0);
+    set_forgeries([None, None]);
+    assert_eq!((list_amounts(&read_all_mail(&payee).await), payee.has_unread_mailbox()), ([1].into(), false));
+
+    // A loss concerns only the outputs from shortly before the last read on.
+    set_forgeries([forge_empty_mailbox(), forge_empty_mailbox()]);
+    read_all_mail(&payee).await;
+    assert_eq!(payee.count_unscanned_outputs(), 70_000 - 65_536);
+}
+
+/// The host answers every long poll with an empty page, and every other read with one that announces more.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn stops_reading_endless_pages_beside_a_listener() {
+    let (network, set_forgery) = start_network().await;
+    let payee = open_wallet(&network, 2, &Records::new());
+    let endless_page =
+        || forge_pages(|page| (page.messages, page.has_more) = (vec![vec![0; 256].try_into().unwrap()], true));
+    for _ in 0..=64 {
+        set_forgery(endless_page());
+        if !payee.read_mail().await.unwrap().has_more {
+            return;
+        }
+        set_forgery(forge_pages(|page| page.has_more = false));
+        store_notice_at_both_hosts(&network).await;
+        let mut listener = payee.listen_for_mail(false);
+        for _ in HOST_NAMES {
+            payee.accept_mail(listener.wait_for_mail().await.progress);
+        }
+    }
+    panic!("the read has not ended");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the payee has neither the payment nor a warning")]
+async fn known_issue_payee_learns_of_a_payment_that_no_host_has_accepted() {
+    let (network, set_forgeries) = start_network_with_forgeries().await;
+    let payee = create_payee_with_unread_notice(&network).await;
+    // The first host was down during the payment, and the second has lost its disk since.
+    set_forgeries([forge_pages(|page| page.messages.clear()), forge_empty_mailbox()]);
+    let has_payment = list_amounts(&read_all_mail(&payee).await).contains(&1);
+    assert!(has_payment || payee.count_unscanned_outputs() > 0, "the payee has neither the payment nor a warning");
 }

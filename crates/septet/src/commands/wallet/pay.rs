@@ -131,8 +131,8 @@ pub(super) async fn finish_payments(context: &Context, wallet: &Wallet, has_repe
     wallet.wait_for_deliveries(wallet.get_delivery_timeout()).await;
     if let Some(cause) = wallet.get_delivery_failure() {
         context.output.print_notice(format!(
-            "A payee may not know of its payment yet: {cause}. Each `septet wallet sync` sends the receipt again for \
-             three days, and `septet wallet receipt` writes a file that the payee can import."
+            "A payee may not know of its payment yet: {cause}. Each `septet wallet sync` sends the receipt again until \
+             it arrives, and `septet wallet receipt` writes a file that the payee can import."
         ));
     }
     Ok(wallet.close()?)

@@ -9,10 +9,10 @@ use std::fmt::Write;
 
 #[derive(clap::Args)]
 pub(super) struct ScanOptions {
-    /// Look for payments that no mailbox has delivered among all outputs of the ledger, at about 830 bytes each
+    /// Look for payments that no mailbox has delivered among the outputs that the balance reports, or else all, at about 830 bytes each
     #[arg(long)]
     scan: bool,
-    /// After a mailbox has lost messages, do that if the ledger has at most this many outputs [default: 65536]
+    /// After the mailboxes have lost messages, do that if it concerns at most this many outputs [default: 65536]
     #[arg(long, value_name = "COUNT", conflicts_with = "scan")]
     max_scan_count: Option<u64>,
 }

@@ -127,7 +127,7 @@ impl Bank {
             Request::StoreNotice(_) | Request::StoreReceipt { .. } => Answer::Stored,
             Request::ImportFirstCircuit => Answer::FirstCircuit(Box::default()),
             Request::FindFreeze { .. } => panic!("no anchor has expired"),
-            Request::LocateOutput { .. } | Request::FindNotices(_) => panic!("the wallet has read no mailbox"),
+            Request::LocateOutput { .. } | Request::FindNotices { .. } => panic!("the wallet has read no mailbox"),
         }
     }
 

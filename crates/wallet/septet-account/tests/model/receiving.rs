@@ -14,11 +14,37 @@ fn create_false_notice(number: u64, anchor_time_ms: u64) -> Input {
     create_notice_input(Notice { payee, note, nullifier, anchor_time_ms, request_name: None, memo })
 }
 
+/// Returns the lowest position of the gaps that the payee has reported.
+fn find_gap_start(world: &World) -> Option<u64> {
+    let get_start =
+        |event: &Event| if let Event::FoundGap { min_position } = *event { Some(min_position) } else { None };
+    world.wallets[PAYEE].events.iter().filter_map(get_start).min()
+}
+
+fn with_min_position(mut input: Input, position: u64) -> Input {
+    if let Input::ReceiveNotice { min_position, .. } = &mut input {
+        *min_position = position;
+    }
+    input
+}
+
+/// Returns the start of the payee's next lookup of notices.
+fn wait_for_lookup_start(world: &mut World) -> u64 {
+    let find_start = |world: &World| {
+        world.messages.iter().find_map(|message| match message.request {
+            Request::FindNotices { min_position, .. } => Some(min_position),
+            _ => None,
+        })
+    };
+    world.run_until(|world| find_start(world).is_some());
+    find_start(world).unwrap()
+}
+
 /// Pays a stored request of 30, whose receipt never arrives.
 fn pay_without_receipt(world: &mut World) -> PaymentRequest {
     let request = world.create_request(1, 0, 30, u64::MAX);
     world.wallets[PAYEE].inputs.push(Input::WatchRequest(request.clone()));
-    world.refuses_receipts = true;
+    world.loses_receipts = true;
     world.pay_instructions(PAYER, vec![pay_request(&request)]);
     world.run_until(|world| count_payments(world) == 1 && world.get_balance(PAYER).pending_count == 0);
     request
@@ -64,9 +90,98 @@ fn finds_a_payment_by_its_notice_after_the_receipt_is_overdue() {
     assert!(world.ledger.time_ms >= world.notices.values().flatten().next().unwrap().anchor_time_ms + 15_000);
     world.run_until_idle();
     assert!(matches!(&take_received(&mut world, PAYEE)[..], [payment] if payment.is_for(&request)));
-    // The payer has given up after three days.
-    let receipt_count = world.wallets[PAYER].counts.count_requests("StoreReceipt");
-    assert!((432..900).contains(&receipt_count) && world.get_balance(PAYER).job_count == 0, "{receipt_count}");
+}
+
+#[test]
+fn repeats_a_receipt_until_a_host_has_it() {
+    let mut world = create_world(Settings::default(), 100);
+    world.refuses_receipts = true;
+    world.pay_instructions(PAYER, vec![create_payment(1, 0, 30)]);
+    for _ in 0..3 {
+        let count = world.wallets[PAYER].counts.count_requests("StoreReceipt");
+        world.run_until(|world| world.wallets[PAYER].counts.count_requests("StoreReceipt") > count + 2);
+        world.ledger.time_ms += 200 * 86_400_000;
+        world.restart_wallet(PAYER);
+    }
+    world.refuses_receipts = false;
+    world.run_until_idle();
+    assert!(world.mailboxes.values().flatten().count() > 0 && world.get_balance(PAYER).job_count == 0);
+}
+
+#[test]
+fn ends_the_notices_of_all_attempts_with_the_receipt() {
+    let mut world = create_world(Settings::default(), 100);
+    let delivery = world.ledger.make_deposit(world.wallets[PAYEE].account_id, 30);
+    // Each host has the notice of an earlier attempt, which has another commitment.
+    for _ in 0..2 {
+        let Input::ReceiveReceipt(mut receipt) = create_receipt_input(delivery) else { unreachable!() };
+        receipt.nullifier = Some(Nullifier(7.into()));
+        world.wallets[PAYEE]
+            .inputs
+            .extend([create_false_notice(7, world.ledger.time_ms), Input::ReceiveReceipt(receipt)]);
+    }
+    world.run_until_idle();
+    assert_eq!((world.get_balance(PAYEE).total, world.wallets[PAYEE].counts.count_requests("FindNotices")), (30, 0));
+}
+
+#[test]
+fn starts_a_lookup_at_the_position_of_its_notice_after_a_restore_too() {
+    let mut world = create_world(Settings::default(), 100);
+    let notice = create_false_notice(7, world.ledger.time_ms);
+    world.wallets[PAYEE].inputs.extend([900, 700, 800].map(|position| with_min_position(notice.clone(), position)));
+    world.run_steps();
+    world.restart_wallet(PAYEE);
+    assert_eq!(wait_for_lookup_start(&mut world), 700);
+    let snapshot = world.get_account(PAYEE).create_snapshot(1_400).unwrap();
+    world.messages.clear();
+    restore_wallet(&mut world, PAYEE);
+    world.wallets[PAYEE].inputs.push(Input::MergeSnapshot(snapshot));
+    assert_eq!(wait_for_lookup_start(&mut world), 700);
+}
+
+#[test]
+fn follows_a_notice_beyond_an_operation_with_the_same_prefix() {
+    let mut world = create_world(Settings::default(), 100);
+    lose_submission(&mut world);
+    world.replace_disk(PAYER, Default::default());
+    world.read_mailbox(PAYEE);
+    wait_for_lookup_start(&mut world);
+    let message = world.messages.pop().unwrap();
+    let Request::FindNotices { nullifiers, .. } = message.request else { panic!("another request is open") };
+    let outputs = vec![(nullifiers[0], world.ledger.make_deposit(world.wallets[PAYER].account_id, 1))];
+    world.wallets[PAYEE]
+        .inputs
+        .push(Input::Answer(message.id, Answer::Spends { outputs, time_ms: world.ledger.time_ms }));
+    world.run_steps();
+    let (body, proof) = world.replays.pop().unwrap();
+    world.ledger.submit_operation(&body, &proof);
+    world.run_until_idle();
+    assert_eq!(world.get_balance(PAYEE).total, 30);
+}
+
+#[test]
+fn keeps_the_notices_of_a_shop_that_stores_no_requests() {
+    let mut world = create_world(Settings::default(), 100);
+    world.wallets[PAYEE].account.as_mut().unwrap().set_can_sweep(true);
+    world.wallets[PAYEE].inputs.extend((0..4_096).map(|number| create_false_notice(number, world.ledger.time_ms)));
+    world.run_steps();
+    assert_eq!(find_gap_start(&world), None);
+    world.wallets[PAYEE].inputs.push(with_min_position(create_false_notice(4_096, 0), 900));
+    world.run_steps();
+    assert_eq!(find_gap_start(&world), Some(900));
+}
+
+#[test]
+fn merges_a_snapshot_of_the_first_format() {
+    let mut world = create_world(Settings::default(), 100);
+    pay_without_receipt(&mut world);
+    let deposit = world.ledger.make_deposit(world.wallets[PAYEE].account_id, 2);
+    let notice = world.notices.values().flatten().next().unwrap();
+    let payment = (notice.note.commit(), notice.nullifier, notice.anchor_time_ms, u64::MAX);
+    let snapshot = (1u8, vec![deposit.position], Vec::<u64>::new(), vec![payment], true, Vec::<u8>::new());
+    world.wallets[PAYEE].inputs.push(Input::MergeSnapshot(septet_crypto::encode(&snapshot)));
+    world.run_until_idle();
+    assert_eq!((world.get_balance(PAYEE).total, find_gap_start(&world)), (32, Some(0)));
 }
 
 #[test]
@@ -137,7 +252,10 @@ fn finds_a_requested_payment_in_a_flood_of_notices_with_bounded_work() {
     assert!(world.get_account(PAYEE).create_snapshot(1_400).is_some_and(|snapshot| snapshot.len() <= 1_400));
     world.run_until_idle();
     let (balance, lookup_count) = (world.get_balance(PAYEE), world.wallets[PAYEE].counts.count_requests("FindNotices"));
-    assert!(balance.total == 30 && balance.may_lack_payments && lookup_count < 70, "{balance:?}, {lookup_count}");
+    assert!(
+        balance.total == 30 && find_gap_start(&world) == Some(0) && lookup_count < 70,
+        "{balance:?}, {lookup_count}"
+    );
 }
 
 #[test]
@@ -159,25 +277,7 @@ fn restores_notes_receipts_and_notices_from_a_snapshot() {
         assert_eq!(world.get_balance(PAYEE).total, expected_total);
         assert_eq!(run_payments(&mut world, PAYEE, vec![create_withdrawal(number as u32, 10)]), [Ok(10)]);
     }
-    assert!(!world.get_balance(PAYEE).may_lack_payments);
-}
-
-#[test]
-fn reports_a_provisional_gap_until_it_is_cleared() {
-    let mut world = create_world(Settings::default(), 100);
-    let steps = [
-        (Input::RecordProvisionalGap, true),
-        (Input::ClearProvisionalGap, false),
-        (Input::RecordProvisionalGap, true),
-        (Input::RecordFullScan, false),
-        (Input::RecordGap, true),
-        (Input::ClearProvisionalGap, true),
-    ];
-    for (index, (input, expected)) in steps.into_iter().enumerate() {
-        world.wallets[PAYEE].inputs.push(input);
-        world.run_until_idle();
-        assert_eq!(world.get_balance(PAYEE).may_lack_payments, expected, "step {index}");
-    }
+    assert_eq!(find_gap_start(&world), None);
 }
 
 #[test]
@@ -186,16 +286,13 @@ fn finds_and_names_a_payment_from_the_seed_and_a_scan_alone() {
     let request = pay_without_receipt(&mut world);
     world.pay_instructions(PAYER, vec![create_payment(1, 0, 5)]);
     restore_wallet(&mut world, PAYEE);
-    world.wallets[PAYEE].inputs.push(Input::RecordGap);
     world.run_until_idle();
-    assert!(world.get_balance(PAYEE).may_lack_payments);
+    assert!(world.wallets[PAYEE].events.iter().any(|event| matches!(event, Event::FoundOpening)));
     let outputs = (0..).map_while(|position| world.ledger.read_output(position));
-    world.wallets[PAYEE]
-        .inputs
-        .extend(outputs.map(|output| Input::Receive(output.into())).chain([Input::RecordFullScan]));
+    world.wallets[PAYEE].inputs.extend(outputs.map(|output| Input::Receive(output.into())));
     world.run_until_idle();
     assert!(matches!(&take_received(&mut world, PAYEE)[..], [payment] if payment.is_for(&request)));
-    assert_eq!((world.get_balance(PAYEE).total, world.get_balance(PAYEE).may_lack_payments), (30, false));
+    assert_eq!(world.get_balance(PAYEE).total, 30);
 }
 
 #[test]

@@ -96,18 +96,19 @@ fn get_kind(request: &Request) -> &'static str {
         Request::FindStates(_) => "FindStates",
         Request::ReadOutput(_) => "ReadOutput",
         Request::LocateOutput { .. } => "LocateOutput",
-        Request::FindNotices(_) => "FindNotices",
+        Request::FindNotices { .. } => "FindNotices",
         Request::FindFreeze { .. } => "FindFreeze",
         Request::ImportFirstCircuit => "ImportFirstCircuit",
     }
 }
 
 pub fn create_receipt_input(Delivery { reference, time_ms, output, .. }: Delivery) -> Input {
-    Input::ReceiveReceipt(Box::new(VerifiedReceipt { reference, time_ms, output, receipt: vec![1] }))
+    Input::ReceiveReceipt(Box::new(VerifiedReceipt { reference, time_ms, output, nullifier: None, receipt: vec![1] }))
 }
 
 pub fn create_notice_input(notice: Notice) -> Input {
-    Input::ReceiveNotice { expiry_ms: notice.anchor_time_ms.saturating_add(ANCHOR_LIFETIME_MS), notice: notice.into() }
+    let expiry_ms = notice.anchor_time_ms.saturating_add(ANCHOR_LIFETIME_MS);
+    Input::ReceiveNotice { notice: notice.into(), expiry_ms, min_position: 0 }
 }
 
 pub struct Wallet {
@@ -131,7 +132,7 @@ pub struct Wallet {
 pub struct Message {
     pub wallet_index: usize,
     generation: u32,
-    id: RequestId,
+    pub id: RequestId,
     pub request: Request,
 }
 
@@ -147,6 +148,8 @@ pub struct World {
     pub notices: BTreeMap<AccountId, Vec<Notice>>,
     /// Whether the hosts refuse receipts.
     pub refuses_receipts: bool,
+    /// Whether the hosts lose the receipts that they acknowledge.
+    pub loses_receipts: bool,
     /// The accounts of which some copy has lost saved records, and with them perhaps a receipt.
     pub rolled_back: BTreeSet<AccountId>,
     /// The probability of each kind of fault.
@@ -166,6 +169,7 @@ impl World {
             mailboxes: BTreeMap::new(),
             notices: BTreeMap::new(),
             refuses_receipts: false,
+            loses_receipts: false,
             rolled_back: BTreeSet::new(),
             fault_rate: 0.0,
             repeats_entropy: false,
@@ -423,6 +427,7 @@ impl World {
             }
             Request::Submit(body, proof) => self.ledger.submit_operation(body, proof),
             Request::StoreReceipt { .. } if self.refuses_receipts => Answer::Failed,
+            Request::StoreReceipt { .. } if self.loses_receipts => Answer::Stored,
             Request::StoreReceipt { payee, receipt, .. } => {
                 let delivery = self.ledger.read_output(u64::from_le_bytes(receipt[..].try_into().unwrap()));
                 self.mailboxes.entry(payee.account_id).or_default().extend(delivery);
@@ -433,7 +438,7 @@ impl World {
             Request::LocateOutput { sequence, excluded_positions, .. } => {
                 to_answer(self.ledger.locate_output(*sequence, excluded_positions))
             }
-            Request::FindNotices(nullifiers) => self.ledger.find_outputs(nullifiers),
+            Request::FindNotices { nullifiers, .. } => self.ledger.find_outputs(nullifiers),
             &Request::FindFreeze { since_version } => {
                 Answer::Freeze { was_frozen: self.ledger.accounts[&account_id].freeze_time_ms >= Some(since_version) }
             }

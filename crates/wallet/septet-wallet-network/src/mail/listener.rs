@@ -1,13 +1,14 @@
 //! Waits for mail with one long poll at each host, or with periodic reads where a relay would see a long poll end.
 
-use super::{Mail, page::Page};
+use super::Mail;
+use super::coverage::ReadState;
 use crate::Network;
 use crate::backoff::increase_repeat_delay;
 use crate::witness::NoteCount;
 use futures::stream::{self, BoxStream, SelectAll, StreamExt as _};
 use septet_mailbox::MAX_WAIT_MS;
 use septet_mailbox_client::OwnerSession;
-use std::{collections::BTreeSet, time::Duration};
+use std::{sync::atomic::Ordering, time::Duration};
 use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 /// The interval at which the listener looks for a new directory, which can move a mailbox.
@@ -21,15 +22,15 @@ const RELAYED_READ_INTERVAL: Duration = Duration::from_secs(4);
 const RATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The result of one poll, and the index of its host.
-type Poll = (usize, Option<Page>);
+type Poll = (usize, Option<Mail>);
 
 /// Long polls at the account's hosts. Each continues while the other returns, so neither host can delay the other's mail.
 pub struct MailListener {
     network: Network,
     is_direct: bool,
     polls: SelectAll<BoxStream<'static, Poll>>,
-    /// The names of the account's two current hosts, if `polls` is not empty.
-    hosts: [String; 2],
+    /// The version of the directory from which `polls` has its hosts.
+    directory_version: Option<u32>,
     /// The name of the host of each poll.
     polled_hosts: Vec<String>,
     /// Whether the latest poll of each host has failed.
@@ -52,12 +53,12 @@ impl Network {
     /// Starts from the last accepted mail. With `is_direct`, the hosts see the connections, and no relay does.
     pub fn listen_for_mail(&self, is_direct: bool) -> MailListener {
         let (polls, failures, now) = (SelectAll::new(), Vec::new(), Instant::now());
-        let hosts = Default::default();
+        self.state.is_listening.store(true, Ordering::Relaxed);
         let mut listener = MailListener {
             network: self.clone(),
             is_direct,
             polls,
-            hosts,
+            directory_version: None,
             polled_hosts: Vec::new(),
             failures,
             refresh_time: now,
@@ -77,36 +78,29 @@ impl Network {
         matches!(context, Ok(Ok(_))) && self.shared.is_ledger_quiet()
     }
 
-    fn poll_host(&self, session: OwnerSession, is_direct: bool) -> impl stream::Stream<Item = Option<Page>> + use<> {
-        let position = self.get_mailbox_record(session.get_host_name()).position;
-        stream::unfold((self.clone(), session, position, Duration::ZERO), move |(network, session, position, delay)| {
+    fn poll_host(&self, session: OwnerSession, is_direct: bool) -> impl stream::Stream<Item = Option<Mail>> + use<> {
+        stream::unfold((self.clone(), session, Duration::ZERO), move |(network, session, delay)| {
             run_in_task(async move {
                 sleep(delay).await;
                 let is_periodic = !is_direct && !network.confirm_quiet_ledger().await;
                 let wait_time = if is_periodic { Duration::ZERO } else { Duration::from_millis(MAX_WAIT_MS.into()) };
                 let start = Instant::now();
                 let read_page = || async {
-                    let mut page = network.read_page(&session, position, wait_time).await?;
-                    network.look_up_receipts(&mut page.mail).await?;
+                    let mut page = network.read_page(&session, Some(wait_time), network.get_ledger_end()).await?;
+                    network.look_up_receipts(&mut page).await?;
                     Ok(page)
                 };
-                let mut page = network.read_consistently(read_page).await.ok();
-                if let Some(page) = &mut page {
-                    // A sync beside the listener may have read and acknowledged the messages after `position`.
-                    page.has_gap &=
-                        network.get_mailbox_record(&page.host).position.cursor.index <= position.cursor.index;
-                }
+                let page = network.read_mail_consistently(read_page).await.ok();
                 let delay = match &page {
-                    Some(page) if is_periodic && !page.mail.has_more => RELAYED_READ_INTERVAL,
+                    Some(page) if is_periodic && !page.has_more => RELAYED_READ_INTERVAL,
                     // A relay that drops the responses has seen their sizes, and must not get more of them.
                     None if is_periodic => RELAYED_READ_INTERVAL,
-                    Some(page) if !page.mail.inputs.is_empty() => Duration::ZERO,
+                    Some(page) if !page.inputs.is_empty() => Duration::ZERO,
                     Some(_) if !is_periodic && start.elapsed() > wait_time / 2 => Duration::ZERO,
                     // A host that answers at once and has nothing for the account must not keep the wallet busy.
                     _ => increase_repeat_delay(delay),
                 };
-                let position = page.as_ref().map_or(position, |page| page.position);
-                (page, (network, session, position, delay))
+                (page, (network, session, delay))
             })
         })
     }
@@ -118,8 +112,8 @@ impl MailListener {
         let connect = |session: OwnerSession| {
             if *is_direct { session.connect_directly(network.shared.state.dialer.clone()).ok() } else { Some(session) }
         };
+        self.directory_version = network.get_directory_version();
         let sessions = network.open_sessions().unwrap_or_default();
-        self.hosts = [0, 1].map(|index| sessions.get(index).map_or("", OwnerSession::get_host_name).to_owned());
         let sessions = Vec::from_iter(sessions.into_iter().filter_map(connect));
         self.polled_hosts = sessions.iter().map(|session| session.get_host_name().to_owned()).collect();
         self.polls = sessions
@@ -131,26 +125,43 @@ impl MailListener {
         self.refresh_time = Instant::now() + DIRECTORY_INTERVAL;
     }
 
-    /// Returns the hosts with an unread mailbox after `page` of the poll at `index`, if they differ from the saved ones.
-    fn compute_unread_hosts(&self, index: usize, page: Option<&Page>) -> Option<BTreeSet<String>> {
+    /// Returns the `page` of the poll at `index`, or its failure, unless it changes nothing that the caller saves.
+    fn convert_poll(&mut self, index: usize, page: Option<Mail>) -> Option<Mail> {
+        self.failures[index] = page.is_none();
+        let mut mail = page.unwrap_or_default();
         // In an outage of all hosts, the search at the banks decides.
         if self.failures.iter().all(|has_failed| *has_failed) {
             return None;
         }
-        let saved_hosts = self.network.list_unread_hosts();
-        let is_unread = |(other_index, host): &(usize, &String)| match page {
-            Some(page) if *other_index == index => {
-                page.is_truncated || page.mail.has_more && saved_hosts.contains(*host)
-            }
-            _ => self.failures[*other_index] || saved_hosts.contains(*host),
+        let is_new_failure = |(host, has_failed): &(&String, &bool)| {
+            **has_failed && self.network.get_mailbox_record(host).state != ReadState::Failed
         };
-        let hosts = self.polled_hosts.iter().enumerate().filter(is_unread).map(|(_, host)| host.clone()).collect();
-        (hosts != saved_hosts).then_some(hosts)
+        let failed_hosts = self.polled_hosts.iter().zip(&self.failures).filter(is_new_failure);
+        mail.progress.failed_hosts = failed_hosts.map(|(host, _)| host.clone()).collect();
+        let has_news = mail.progress.pages.iter().any(|page| {
+            let record = self.network.get_mailbox_record(&page.host);
+            let has_news = page.has_loss || page.cursors.0 != page.cursors.1;
+            has_news
+                || record.state != ReadState::Complete
+                || record.has_open_loss
+                || record.claimed_snapshot_version > 0
+        });
+        if has_news || !mail.inputs.is_empty() || !mail.progress.failed_hosts.is_empty() {
+            return Some(mail);
+        }
+        // An empty page only extends the covered positions, which needs no step of the core.
+        if mail.progress.restart_time_ms == self.network.get_restart_time_ms() {
+            self.network.accept_mail(mail.progress);
+        }
+        None
     }
 
-    /// Returns the next mail. Every result must go to the core, in order. It is safe to cancel.
+    /// Returns the next mail, which the caller must accept before it calls again. It is safe to cancel.
     pub async fn wait_for_mail(&mut self) -> Mail {
         loop {
+            if self.network.get_directory_version() != self.directory_version {
+                self.start_polls();
+            }
             if Instant::now() >= self.refresh_time {
                 self.refresh_time = Instant::now() + DIRECTORY_INTERVAL;
                 // The known directory serves until the next refresh.
@@ -159,7 +170,7 @@ impl MailListener {
             }
             let is_outage = self.failures.iter().all(|has_failed| *has_failed);
             if is_outage && Instant::now() >= self.fallback_time {
-                let result = self.network.read_mail(false).await;
+                let result = self.network.read_mail().await;
                 let has_more = result.as_ref().is_ok_and(|mail| mail.has_more);
                 self.fallback_time = Instant::now() + if has_more { Duration::ZERO } else { FALLBACK_INTERVAL };
                 if self.polls.is_empty() {
@@ -172,13 +183,7 @@ impl MailListener {
             let deadline = if is_outage { self.fallback_time } else { self.refresh_time };
             match timeout_at(deadline, self.polls.next()).await {
                 Ok(Some((index, page))) => {
-                    self.failures[index] = page.is_none();
-                    // The caller has saved all earlier mail, so the awaited host reflects the other host's pages.
-                    let hosts = self.hosts.each_ref().map(String::as_str);
-                    let unread_hosts = self.compute_unread_hosts(index, page.as_ref());
-                    let mut mail = self.network.combine_pages(Vec::from_iter(page), hosts, 0);
-                    mail.progress.unread_hosts = unread_hosts;
-                    if !mail.inputs.is_empty() || mail.progress.unread_hosts.is_some() {
+                    if let Some(mail) = self.convert_poll(index, page) {
                         return mail;
                     }
                 }

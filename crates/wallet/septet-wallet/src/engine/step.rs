@@ -256,6 +256,7 @@ impl Store {
             writes.extend(changes.iter().map(|change| (change.table.into(), change.key.clone(), change.value.clone())));
             let feed_events = events.iter().filter_map(FeedEvent::from_event);
             writes.extend(feed_events.flat_map(|event| self.state.feed_end.append_event(&event)));
+            self.state.record_gaps(&engine.network, events);
             self.write_step(engine, writes, saved_state)
         })?;
         unsaved_writes.map(|writes| self.write_step(engine, writes, saved_state)).transpose()?;

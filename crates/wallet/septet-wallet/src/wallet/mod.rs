@@ -98,6 +98,7 @@ impl Wallet {
     ) -> Result<Self> {
         let seed = Seed::from_mnemonic(mnemonic, network.genesis.get_ledger_id(), home_bank);
         Self::create_files(directory, passphrase, (network, settings), seed, create_records(&network.genesis), options)
+            .inspect(|wallet| wallet.engine.network.record_new_account())
     }
 
     /// Creates a wallet for a `mnemonic` that has been used before. [`Self::sync`] then recovers its money and history.

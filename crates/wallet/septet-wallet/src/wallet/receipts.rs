@@ -57,7 +57,7 @@ impl Wallet {
         let was_known = self.find_received(reference).await?.is_some();
         let is_in_mailbox = AtomicBool::new(false);
         let read_mail = || async {
-            let mail = self.engine.network.read_mail(false).await?;
+            let mail = self.engine.network.read_mail().await?;
             let is_payment =
                 |input: &Input| matches!(input, Input::ReceiveReceipt(receipt) if receipt.reference == reference);
             is_in_mailbox.fetch_or(mail.inputs.iter().any(is_payment), Ordering::Relaxed);

@@ -20,9 +20,10 @@ const DEFAULT_MAX_SCAN_COUNT: u64 = 65_536;
 /// What a sync does beyond the usual.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SyncOptions {
-    /// Trial-decrypts every output of the ledger, which finds a payment that no mailbox has delivered.
+    /// Trial-decrypts the outputs of [`crate::Status::unscanned_count`], or without those every output of the ledger, which
+    /// finds a payment that no mailbox has delivered.
     pub scans_outputs: bool,
-    /// If a mailbox has lost messages, a sync scans a ledger of up to this many outputs anyway. The default is 65,536.
+    /// If the mailboxes have lost messages, a sync scans up to this many outputs anyway. The default is 65,536.
     pub max_scan_count: Option<u64>,
     /// Asks the banks for deposits and for the payments of all open requests, without any sign that the hosts lack them.
     pub is_full: bool,
@@ -57,7 +58,7 @@ impl Draft<'_> {
         self.inputs.extend(mail.inputs);
         self.inputs.push(Input::RecordAccess);
         self.engine.network.accept_mail(mail.progress);
-        self.store.state.has_unread_mailbox = self.engine.network.has_unread_mailbox();
+        self.store.state.update_coverage(&self.engine.network);
         mail.has_more
     }
 }
@@ -152,15 +153,15 @@ impl Wallet {
         // No step runs meanwhile, so the account has exactly the messages that the network layer acknowledges.
         let network = self.engine.network.clone();
         let start = move |store: &Store| {
-            let account = store.account.as_ref().filter(|_| store.state.is_snapshot_outdated);
-            Ok(account.and_then(|account| {
-                let snapshot = account.create_snapshot(septet_wallet_network::MAX_SNAPSHOT_BYTES)?;
-                let upload = network.store_snapshot(snapshot, account.get_balance().may_lack_payments);
-                Some((store.state.feed_end, account.list_unrecorded_aliases(), upload))
+            Ok(store.account.as_ref().map(|account| {
+                let has_changed = store.state.is_snapshot_outdated;
+                let upload = network.store_snapshot(&|max_bytes| account.create_snapshot(max_bytes), has_changed);
+                (has_changed.then_some(store.state.feed_end), account.list_unrecorded_aliases(), upload)
             }))
         };
         let Some((feed_end, aliases, upload)) = self.engine.read_store(start).await? else { return Ok(()) };
         upload.await?;
+        let Some(feed_end) = feed_end else { return Ok(()) };
         let finish = move |draft: &mut Draft<'_>| {
             let Store { state, account, .. } = &mut *draft.store;
             let has_new_alias =
@@ -215,20 +216,29 @@ impl Wallet {
         self.receive_mail(|| self.engine.network.find_request_payments(&tags)).await
     }
 
-    /// Continues the scan of all outputs, if one has been started.
-    async fn scan_outputs(&self) -> Result<()> {
-        while let Some(start) = self.engine.read_store(|store| Ok(store.state.scan_position)).await? {
+    /// Scans the gaps, if they are small or `options` ask for it. Without a gap, those ask for a scan of all outputs.
+    async fn scan_outputs(&self, options: SyncOptions) -> Result<()> {
+        let (network, total) = (&self.engine.network, self.get_status().unscanned_count);
+        if total > 0 && (options.scans_outputs || total <= options.max_scan_count.unwrap_or(DEFAULT_MAX_SCAN_COUNT)) {
+            let scan_gaps = || {
+                let completed = total.saturating_sub(network.count_unscanned_outputs());
+                self.engine.report_progress("Scanning the outputs", completed, total);
+                network.scan_gaps()
+            };
+            return self.receive_mail(scan_gaps).await;
+        } else if !options.scans_outputs {
+            return Ok(());
+        }
+        let mut next_start = Some(self.engine.read_store(|store| Ok(store.state.scan_position.unwrap_or(0))).await?);
+        while let Some(start) = next_start {
             let note_count = self.get_shared_network().get_checkpoint().map_or(0, |checkpoint| checkpoint.note_count);
             self.engine.report_progress("Scanning the outputs", start, note_count.max(start));
-            let apply = |draft: &mut Draft<'_>, (deliveries, next_position): (Vec<_>, Option<u64>)| {
+            let apply = |draft: &mut Draft<'_>, (mail, next_position): (Mail, Option<u64>)| {
                 draft.store.state.scan_position = next_position;
-                // The end of a scan also ends the warning that the last snapshot passes on.
-                draft.store.state.is_snapshot_outdated |= !deliveries.is_empty() || next_position.is_none();
-                draft.inputs.extend(deliveries.into_iter().map(|delivery| Input::Receive(Box::new(delivery))));
-                draft.inputs.extend(next_position.is_none().then_some(Input::RecordFullScan));
-                Ok(())
+                draft.accept_mail(mail);
+                Ok(next_position)
             };
-            self.apply_read(|| self.engine.network.scan_outputs(start), apply).await?;
+            next_start = self.apply_read(|| network.scan_outputs(start), apply).await?;
         }
         Ok(())
     }
@@ -268,8 +278,7 @@ impl Wallet {
         let (time_ms, note_count) = self.read_context().await?;
         engine.import_first_circuit(options).await?;
         let read_mailboxes = async {
-            let is_restore = engine.read_store(|store| Ok(!store.state.is_complete)).await?;
-            self.receive_mail(|| engine.network.read_mail(is_restore)).await?;
+            self.receive_mail(|| engine.network.read_mail()).await?;
             // A listener receives the receipts that are still on their way, and has time to wait for overdue ones.
             if !is_listening {
                 self.apply_input(Input::CheckNotices).await?;
@@ -280,15 +289,7 @@ impl Wallet {
         if options.is_full || self.get_status().unscanned_count > 0 {
             self.find_request_payments(time_ms).await?;
         }
-        let start_scan = move |draft: &mut Draft<'_>| {
-            let has_gap = draft.store.account.as_ref().is_some_and(|account| account.get_balance().may_lack_payments);
-            let is_small = note_count <= options.max_scan_count.unwrap_or(DEFAULT_MAX_SCAN_COUNT);
-            let position = &mut draft.store.state.scan_position;
-            Ok((options.scans_outputs || has_gap && is_small).then(|| position.get_or_insert(0)).is_some())
-        };
-        if engine.run_command(Vec::new(), start_scan).await? {
-            self.scan_outputs().await?;
-        }
+        self.scan_outputs(options).await?;
         if is_listening {
             // Each new receipt adds a read, so only the reads of what other copies have received can end.
             while self.read_backlog().await?.unread_output_count > 0 {
@@ -419,6 +420,7 @@ impl Wallet {
         tokio::try_join!(self.receive_public_notes(false), find_operations)?;
         let finish = move |draft: &mut Draft<'_>| {
             draft.store.state.synced_time_ms = Some(time_ms);
+            draft.store.state.update_coverage(&draft.engine.network);
             draft.update_holds(time_ms);
             draft.absorb_notes();
             Ok(())

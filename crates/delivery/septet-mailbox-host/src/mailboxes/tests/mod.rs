@@ -143,6 +143,8 @@ async fn check_quota_and_repeated_writes(first: &Machine, second: &Machine) {
     let writes = (0..QUOTA + 5).flat_map(|byte| [first, second].map(|machine| machine.write_notice(1, byte)));
     let codes = Vec::from_iter(join_all(writes).await.into_iter().map(get_code));
     let (mut stored, cursor) = first.read_all(1, Cursor::default(), 0).await;
+    let marker = SealedMessage::create_overflow_marker(0).as_bytes().to_vec();
+    assert_eq!(stored.pop(), Some(marker[0]));
     stored.sort();
     let expected_codes =
         (0..QUOTA + 5).flat_map(|byte| [(!stored.contains(&byte)).then_some(RefusalCode::MailboxFull); 2]);
@@ -153,7 +155,9 @@ async fn check_quota_and_repeated_writes(first: &Machine, second: &Machine) {
     for byte in [stored[0], 200] {
         first.write_notice(1, byte).await.unwrap();
     }
-    assert_eq!(second.list_messages(1).await, [200]);
+    assert_eq!(second.list_messages(1).await, [marker[0], 200]);
+    let forged_marker = WriteMessage { mailbox_id: get_mailbox_id(1), message: marker };
+    assert_eq!(get_code(first.mailboxes.write_message(forged_marker).await), Some(RefusalCode::MalformedRequest));
 }
 
 async fn check_refusals(first: &Machine, second: &Machine) {
@@ -221,25 +225,25 @@ async fn check_retention(machine: &Machine) {
     let boundary_ms = get_time_ms() + 1;
     wait_until(async || get_time_ms() >= boundary_ms).await;
     machine.write_notice(8, 70).await.unwrap();
-    assert_eq!(machine.update_mailbox(8, create_snapshot(1, 1), None).await, None);
+    machine.write_notice(18, 0).await.unwrap();
+    assert_eq!(machine.update_mailbox(18, create_snapshot(1, 1), None).await, None);
     let expire_data =
         async |days: u64| machine.mailboxes.delete_expired_data(boundary_ms + days * DAY_MS).await.unwrap();
 
     expire_data(2).await;
     machine.write_notice(8, 0).await.unwrap();
+    expire_data(36_500).await;
+    assert_eq!(machine.list_messages(8).await, Vec::from_iter(0..=70));
+
+    machine.mailboxes.is_disk_full.store(true, Ordering::Relaxed);
     expire_data(179).await;
     assert_eq!(machine.list_messages(8).await, Vec::from_iter(0..=70));
     expire_data(180).await;
     assert_eq!(machine.list_messages(8).await, [70]);
-    expire_data(729).await;
-    assert_eq!((machine.list_messages(8).await, machine.read_snapshot(8).await), (vec![], create_snapshot(1, 1)));
-    expire_data(731).await;
-    assert_eq!(
-        (machine.mailboxes.store.list_heads(None, 1).await.unwrap(), machine.read_snapshot(8).await),
-        (vec![], None)
-    );
-    machine.write_notice(8, 0).await.unwrap();
-    assert_eq!(machine.list_messages(8).await, [0]);
+    expire_data(36_500).await;
+    assert!(machine.list_messages(8).await.is_empty());
+    assert_eq!((machine.list_messages(18).await, machine.read_snapshot(18).await), (vec![0], create_snapshot(1, 1)));
+    machine.mailboxes.is_disk_full.store(false, Ordering::Relaxed);
 }
 
 async fn check_rules(first: &Machine, second: &Machine) {
