@@ -14,8 +14,6 @@ use septet_messages::validator::ValidatorClient;
 use std::time::Duration;
 
 const QUERY_TIMEOUT: Duration = Duration::from_secs(30);
-/// This many resolutions of the largest kind fit in one answer.
-const RESOLUTION_PAGE_SIZE: usize = 128;
 /// A saturated validator reads its archive at a low priority, so a larger page could exceed [`QUERY_TIMEOUT`].
 const TARGET_PAGE_SIZE: usize = 4_096;
 
@@ -96,25 +94,30 @@ pub(crate) async fn fetch_target_entries(ledger: &impl LedgerSource, labels: &[T
     fetch_entries(ledger, sequences).await
 }
 
-/// Fetches the entries `sequences` with their inclusion paths.
+/// Fetches all entries `sequences` with their inclusion paths under one checkpoint, in as many answers as they need.
 pub async fn fetch_entries(ledger: &impl LedgerSource, sequences: Vec<Sequence>) -> Result<ProvenEntries> {
-    let expected = sequences.len();
-    let proven = ledger.query(GetEntries { sequences, certified_checkpoint: None }).await?;
-    ensure!(
-        proven.entries.len() == expected,
-        "the validator returned {} entries, expected {expected}",
-        proven.entries.len()
-    );
-    Ok(proven)
+    let (mut entries, mut first_checkpoint) = (Vec::with_capacity(sequences.len()), None);
+    loop {
+        let page = &sequences[entries.len()..sequences.len().min(entries.len() + TARGET_PAGE_SIZE)];
+        let query = GetEntries { sequences: page.to_vec(), certified_checkpoint: first_checkpoint.clone() };
+        let proven = ledger.query(query).await?;
+        let entry_count = proven.entries.len();
+        ensure!(
+            (page.len().min(1)..=page.len()).contains(&entry_count),
+            "the validator returned {entry_count} entries for {} sequences",
+            page.len()
+        );
+        entries.extend(proven.entries);
+        let certified_checkpoint = first_checkpoint.get_or_insert(Box::new(proven.certified_checkpoint));
+        if entries.len() == sequences.len() {
+            return Ok(ProvenEntries { certified_checkpoint: (**certified_checkpoint).clone(), entries });
+        }
+    }
 }
 
 /// Fetches every committed resolution, for [`crate::ApprovedKeys::derive`].
 pub async fn fetch_resolutions(ledger: &impl LedgerSource) -> Result<Vec<ProvenEntry>> {
-    let mut resolutions = Vec::new();
-    for page in ledger.query(ListResolutions).await?.chunks(RESOLUTION_PAGE_SIZE) {
-        resolutions.extend(fetch_entries(ledger, page.to_vec()).await?.entries);
-    }
-    Ok(resolutions)
+    Ok(fetch_entries(ledger, ledger.query(ListResolutions).await?).await?.entries)
 }
 
 /// Fetches the input of [`crate::VerifiedOrder::verify`], or `None` if the ledger has not committed the order.

@@ -187,3 +187,30 @@ fn refuses_resharing_that_only_validators_signed() {
         assert!(list_held_dealings(network, 1).is_empty());
     });
 }
+
+#[test]
+fn reveals_and_reshares_after_more_resolutions_than_one_answer_holds() {
+    run_test(async |network| {
+        let (order_id, targets) = network.prepare_reveal(2).await;
+        let key_schedule = KeySchedule { first_day: 0, key_count: 1, root: Default::default() };
+        let create_relay = |index| RelayEntry {
+            name: format!("relay-{index:02}"),
+            url: format!("https://relay-{index}.example"),
+            tls_certificate: Some("A".repeat(8_000)),
+        };
+        let directory = ServiceDirectory {
+            version: 0,
+            banks: (1..=7).map(|number| BankEntry { bank: get_bank(number), key_schedule }).collect(),
+            relays: (0..15).map(create_relay).collect(),
+            hosts: Vec::new(),
+        };
+        for version in 1..=(2 * RESULT_SIZE_TARGET / (15 * 8_000) + 2) as u32 {
+            let directory = ServiceDirectory { version, ..directory.clone() };
+            network.ledger.commit_resolution(ResolutionAction::SetDirectory(directory));
+        }
+        assert!(network.request_shares(1, 1, build_request(order_id, &targets)).await.is_ok());
+        network.ledger.commit_resolution(ResolutionAction::Reshare);
+        network.wait_for_epoch(1).await;
+        assert_rows_match(&network.collect_order(order_id, &targets).await.unwrap().rows, &targets);
+    });
+}
