@@ -30,4 +30,4 @@ pub use readiness::{list_readiness_problems, require_incoming_connections, set_r
 pub use secrets::{SecretName, SecretStore, Seed};
 pub use septet_address::{Host, PeerAddress};
 pub use setup::{DescriptorFile, create_bank, join_as_successor, join_consortium};
-pub use wallet_tls::{create_bank_with_tls, generate_certificate};
+pub use wallet_tls::{create_bank_with_tls, create_certificate_if_absent, generate_certificate};

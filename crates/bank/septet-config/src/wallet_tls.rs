@@ -57,6 +57,24 @@ pub fn generate_certificate(hosts: Vec<String>, rng: &mut impl CryptoRng) -> Res
     Ok((CertificateParams::new(hosts)?.self_signed(&key)?.pem(), Zeroizing::new(key.key_pair.serialize_pem())))
 }
 
+/// Writes a certificate for `host` and its key to the paths of `tls` in `directory`, and returns the certificate.
+///
+/// An existing key, such as a restored one, is kept with its certificate.
+pub fn create_certificate_if_absent(
+    directory: &Path,
+    tls: &TlsConfig,
+    host: &str,
+    rng: &mut impl CryptoRng,
+) -> Result<String> {
+    let (certificate_path, key_path) = (directory.join(&tls.certificate), directory.join(&tls.private_key));
+    if !key_path.exists() {
+        let (certificate, private_key) = generate_certificate(vec![host.trim_matches(['[', ']']).to_owned()], rng)?;
+        files::write_public_file(&certificate_path, certificate.as_bytes())?;
+        files::write_private_file(&key_path, private_key.as_bytes())?;
+    }
+    Ok(String::from_utf8(files::read_file(&certificate_path)?)?)
+}
+
 /// Like [`create_bank`], and the workers serve wallets with TLS under a new self-signed certificate.
 pub fn create_bank_with_tls(
     path: &Path,

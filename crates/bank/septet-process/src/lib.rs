@@ -24,6 +24,6 @@ pub use current_ledger::{UnconfirmedLedger, wait_for_current_ledger};
 pub use health::{ProcessState, ProcessStatus, probe_banks, probe_endpoint, wait_until_ready};
 pub use journald::wait_for_log;
 pub use lock::lock_directory;
-pub use service::ServiceProcess;
+pub use service::{ServiceProcess, read_service_network};
 pub use startup::{ProcessOptions, prepare_process, wait_for_stop_signal};
 pub use telemetry::install_logging;

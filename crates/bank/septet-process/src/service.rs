@@ -1,9 +1,25 @@
 //! What a process that belongs to no bank, such as a relay, does before it serves.
 
 use crate::{certificate, startup, telemetry};
-use anyhow::Result;
-use septet_config::TlsConfig;
-use std::{net::SocketAddr, path::Path};
+use anyhow::{Context as _, Result};
+use septet_config::{TlsConfig, files};
+use septet_ledger::{CommitteeChain, NetworkFile};
+use std::{convert::Infallible, net::SocketAddr, path::Path, time::Duration};
+
+/// The committee changes that the service has verified. They publish the banks' addresses.
+const COMMITTEES_FILE: &str = "committees.bin";
+const SAVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Reads the network file at `path`, and applies the changes that the service in `directory` has saved since.
+pub fn read_service_network(directory: &Path, path: &Path) -> Result<NetworkFile> {
+    let (mut network, saved_path): (NetworkFile, _) = (files::read_json(path)?, directory.join(COMMITTEES_FILE));
+    if saved_path.exists() {
+        let describe_failure = || format!("{} does not match {}; delete it", saved_path.display(), path.display());
+        let committees = CommitteeChain::from_bytes(network.genesis.clone(), &files::read_file(&saved_path)?);
+        network.apply_changes(&committees.with_context(describe_failure)?).with_context(describe_failure)?;
+    }
+    Ok(network)
+}
 
 /// A process of a service in the ledger's directory.
 pub struct ServiceProcess<'a> {
@@ -33,6 +49,25 @@ impl ServiceProcess<'_> {
             data_directory: self.directory.to_owned(),
         })?;
         tls.map_or(Ok(()), certificate::watch_certificate)
+    }
+
+    /// Saves each new result of `get_committees` for [`read_service_network`].
+    pub async fn save_committees(&self, get_committees: impl Fn() -> CommitteeChain) -> Infallible {
+        let (mut saved_links, mut has_failed) = (Vec::new(), false);
+        loop {
+            let committees = get_committees();
+            if committees.get_links() != saved_links {
+                let path = self.directory.join(COMMITTEES_FILE);
+                let result = tokio::task::block_in_place(|| files::write_public_file(&path, &committees.to_bytes()));
+                match &result {
+                    Ok(()) => saved_links = committees.get_links().to_vec(),
+                    Err(error) if !has_failed => tracing::warn!("cannot save the banks' addresses: {error:#}"),
+                    Err(_) => {}
+                }
+                has_failed = result.is_err();
+            }
+            tokio::time::sleep(SAVE_INTERVAL).await;
+        }
     }
 
     /// Tells systemd that the settings are valid and the sockets are bound.

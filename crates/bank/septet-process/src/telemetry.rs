@@ -12,7 +12,8 @@ use std::{
     path::PathBuf,
     time::{Duration, UNIX_EPOCH},
 };
-use tracing_subscriber::EnvFilter;
+use tracing::Level;
+use tracing_subscriber::{EnvFilter, filter::filter_fn, layer::SubscriberExt as _, util::SubscriberInitExt as _};
 
 const DEFAULT_LOG_FILTER: &str = "error,septet=info";
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -21,11 +22,14 @@ const DURATION_BUCKETS: [f64; 19] =
 
 /// Writes one JSON object per event to standard error. `SEPTET_LOG` selects the events.
 pub fn install_logging() -> Result<()> {
+    // The debug events of libraries show single requests, and the parameters of database queries.
+    let library_filter = filter_fn(|event| event.target().starts_with("septet") || *event.level() <= Level::INFO);
     let directives = std::env::var("SEPTET_LOG").unwrap_or_else(|_| DEFAULT_LOG_FILTER.into());
     let filter = EnvFilter::try_new(&directives).with_context(|| format!("SEPTET_LOG={directives:?} is invalid"))?;
     // The subscriber would report a failed write with `eprintln!`, which panics if the log's disk is full.
     let builder = tracing_subscriber::fmt().log_internal_errors(false);
-    builder.json().flatten_event(true).with_env_filter(filter).with_writer(LogWriter::install()).init();
+    let builder = builder.json().flatten_event(true).with_env_filter(filter).with_writer(LogWriter::install());
+    builder.finish().with(library_filter).init();
     Ok(())
 }
 

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use rand::CryptoRng;
-use septet_config::{TlsConfig, files, generate_certificate};
+use septet_config::{TlsConfig, create_certificate_if_absent, files};
 use septet_crypto::SigningKey;
 use septet_ledger::{DirectoryEntry, HostEntry};
 use septet_oblivious::KeyFile;
@@ -147,7 +147,7 @@ impl HostConfig {
 
     /// Writes a new host that clients reach at `url` to `directory`. An https URL gets a self-signed certificate.
     ///
-    /// Its gateway keys start on the day of `time_ms`.
+    /// It keeps the keys that `directory` has. New gateway keys start on the day of `time_ms`.
     pub fn create_host(
         mut self,
         directory: &Path,
@@ -161,19 +161,17 @@ impl HostConfig {
             .then(|| TlsConfig { certificate: "tls.pem".into(), private_key: "tls.key".into() });
         let config = self.validate()?;
         files::create_private_directory(directory)?;
-        let (signing_key, key_schedule) =
-            (SigningKey::generate(rng), get_gateway_key_file(directory).create_if_absent(time_ms, rng)?);
+        let has_signing_key = directory.join(SIGNING_KEY_FILE).exists();
+        let signing_key = if has_signing_key { read_signing_key(directory)? } else { SigningKey::generate(rng) };
+        let key_schedule = get_gateway_key_file(directory).create_if_absent(time_ms, rng)?;
         let (name, url) = (config.name.clone(), url.to_owned());
         let mut entry =
             HostEntry { name, url, tls_certificate: None, signing_key: signing_key.get_public_key(), key_schedule };
         entry.validate()?;
         files::write_private_file(&directory.join(SIGNING_KEY_FILE), signing_key.expose_seed())?;
         if let Some(tls) = &config.tls {
-            let host = parsed_url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-            let (certificate, private_key) = generate_certificate(vec![host.to_owned()], rng)?;
-            files::write_public_file(&directory.join(&tls.certificate), certificate.as_bytes())?;
-            files::write_private_file(&directory.join(&tls.private_key), private_key.as_bytes())?;
-            entry.tls_certificate = Some(certificate);
+            let host = parsed_url.host_str().unwrap_or_default();
+            entry.tls_certificate = Some(create_certificate_if_absent(directory, tls, host, rng)?);
         }
         files::write_json(&directory.join(DirectoryEntry::FILE_NAME), &DirectoryEntry::Host(entry.clone().into()))?;
         // Written last: its presence marks a complete host.

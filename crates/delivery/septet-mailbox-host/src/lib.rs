@@ -16,13 +16,13 @@ use std::{
 };
 
 use anyhow::Result;
-use septet_config::{files, set_readiness_check, set_ready};
+use septet_config::{set_readiness_check, set_ready};
 use septet_crypto::PublicKey;
 use septet_http::{HttpLimits, HttpServer, TlsIdentity};
 use septet_ledger::NetworkFile;
 use septet_mailbox::{HostKey, MAX_WAIT_MS};
 use septet_oblivious::{Gateway, get_time_ms};
-use septet_process::{ServiceProcess, classify_configuration_error, wait_for_stop_signal};
+use septet_process::{ServiceProcess, classify_configuration_error, read_service_network, wait_for_stop_signal};
 use tokio::{
     sync::Semaphore,
     task::JoinSet,
@@ -155,7 +155,7 @@ pub fn run(directory: &Path, exit_with_stdin: bool) -> Result<()> {
     let read_settings = || {
         let config = HostConfig::read(directory)?;
         let tls = config.tls.as_ref().map(|tls| TlsIdentity::load(&tls.certificate, &tls.private_key)).transpose()?;
-        anyhow::Ok((files::read_json(&config.network_file)?, config, tls))
+        anyhow::Ok((read_service_network(directory, &config.network_file)?, config, tls))
     };
     let (network, config, tls) = read_settings().map_err(classify_configuration_error)?;
     let thread_count = config.thread_count.map_or_else(std::thread::available_parallelism, Ok)?;
@@ -172,7 +172,8 @@ pub fn run(directory: &Path, exit_with_stdin: bool) -> Result<()> {
         set_ready(true);
         process.report_start()?;
         tokio::select! {
-            result = host.serve(server) => result.map(|never| match never {}),
+            result = host.clone().serve(server) => result.map(|never| match never {}),
+            never = process.save_committees(|| host.ledger.banks.get_committee().0) => match never {},
             () = stop_signal => Ok(()),
         }
     })

@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context as _, Result, ensure};
 use rand::CryptoRng;
-use septet_config::{TlsConfig, files, generate_certificate};
+use septet_config::{TlsConfig, create_certificate_if_absent, files};
 use septet_ledger::{DirectoryEntry, RelayEntry};
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -105,11 +105,8 @@ impl RelayConfig {
         let config = self.validate()?;
         files::create_private_directory(directory)?;
         if let Some(tls) = &config.tls {
-            let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-            let (certificate, private_key) = generate_certificate(vec![host.to_owned()], rng)?;
-            files::write_public_file(&directory.join(&tls.certificate), certificate.as_bytes())?;
-            files::write_private_file(&directory.join(&tls.private_key), private_key.as_bytes())?;
-            entry.tls_certificate = Some(certificate);
+            let host = url.host_str().unwrap_or_default();
+            entry.tls_certificate = Some(create_certificate_if_absent(directory, tls, host, rng)?);
         }
         files::write_json(&directory.join(DirectoryEntry::FILE_NAME), &DirectoryEntry::Relay(entry.clone()))?;
         // Written last: its presence marks a complete relay.

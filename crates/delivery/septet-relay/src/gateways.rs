@@ -99,6 +99,10 @@ impl GatewayTable {
         Some(servers[index.checked_rem(servers.len())?].clone())
     }
 
+    pub fn get_committees(&self) -> CommitteeChain {
+        self.0.read().committees.clone()
+    }
+
     pub fn get_document(&self) -> Option<DiscoveryDocument> {
         self.0.read().discovery.as_ref().map(|discovery| discovery.to_document(get_time_ms()))
     }

@@ -16,11 +16,11 @@ use std::{
 };
 
 use anyhow::Result;
-use septet_config::{files, set_readiness_check, set_ready};
+use septet_config::{set_readiness_check, set_ready};
 use septet_http::{HttpLimits, HttpServer, TlsIdentity};
 use septet_ledger::NetworkFile;
 use septet_oblivious::DiscoveryDocument;
-use septet_process::{ServiceProcess, classify_configuration_error, wait_for_stop_signal};
+use septet_process::{ServiceProcess, classify_configuration_error, read_service_network, wait_for_stop_signal};
 
 use self::{clients::ClientTable, gateways::GatewayTable, upstream::FORWARDING_TIMEOUT};
 pub use config::{ClientLimits, RelayConfig};
@@ -82,7 +82,8 @@ pub fn run(directory: &Path, exit_with_stdin: bool) -> Result<()> {
     let load_relay = || {
         let config = RelayConfig::read(directory)?;
         let tls = config.tls.as_ref().map(|tls| TlsIdentity::load(&tls.certificate, &tls.private_key)).transpose()?;
-        let relay = Relay::new(config.name.clone(), files::read_json(&config.network_file)?, config.client_limits)?;
+        let network = read_service_network(directory, &config.network_file)?;
+        let relay = Relay::new(config.name.clone(), network, config.client_limits)?;
         anyhow::Ok((config, tls, relay))
     };
     let (config, tls, relay) = load_relay().map_err(classify_configuration_error)?;
@@ -99,7 +100,8 @@ pub fn run(directory: &Path, exit_with_stdin: bool) -> Result<()> {
         set_ready(true);
         process.report_start()?;
         tokio::select! {
-            never = relay.serve(server) => match never {},
+            never = relay.clone().serve(server) => match never {},
+            never = process.save_committees(|| relay.gateways.get_committees()) => match never {},
             () = stop_signal => Ok(()),
         }
     })

@@ -16,7 +16,7 @@ use septet_crypto::{decode, encode};
 use septet_mailbox::{MailboxId, SealedSnapshot};
 use septet_oblivious::get_time_ms;
 
-use super::{Batch, FORMAT_VERSION, Head, Outcome, Store, StoredMessage};
+use super::{Batch, FORMAT_VERSION, Head, Outcome, Store, StoredMessage, journal::check_journals};
 use crate::DAY_MS;
 
 const CACHE_SIZE: u64 = 256 << 20;
@@ -50,6 +50,7 @@ fn decode_value<T: BorshDeserialize>(value: Option<fjall::Slice>) -> Result<Opti
 impl EmbeddedStore {
     /// Opens or creates the store at `path`. It must belong to the host with `identity`.
     pub fn open(path: &Path, identity: &str) -> Result<Self> {
+        check_journals(path)?;
         let builder = Database::builder(path).cache_size(CACHE_SIZE).worker_threads(WORKER_THREAD_COUNT);
         let database = builder.open().with_context(|| format!("cannot open {}", path.display()))?;
         let separate_values = || {

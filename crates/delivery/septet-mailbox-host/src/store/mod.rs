@@ -2,6 +2,7 @@
 
 mod batch;
 mod embedded;
+mod journal;
 mod postgres;
 
 use anyhow::Result;

@@ -8,14 +8,14 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
-use deadpool_postgres::{GenericClient, Manager, Pool};
+use deadpool_postgres::{Client, GenericClient, Manager, Pool};
 use futures::{TryStreamExt as _, future::BoxFuture, stream};
 use septet_config::files;
 use septet_crypto::{decode, encode};
 use septet_mailbox::{MailboxId, SealedSnapshot};
 use tokio_postgres::{
     AsyncMessage, Config, Row,
-    config::{Host, SslMode},
+    config::{Host, SslMode, TargetSessionAttrs},
     types::ToSql,
 };
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -31,6 +31,8 @@ use crate::{DAY_MS, PostgresConfig};
 
 const POOL_SIZE: usize = 16;
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// For each address, unless the connection string has a `connect_timeout`. The client tries the addresses in turn.
+const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A notification has under 8,000 bytes, and an id takes 33.
 const IDS_PER_NOTIFICATION: usize = 240;
 /// Requests are deleted in steps of this length, and kept for at least as long. It exceeds their lifetime.
@@ -71,8 +73,9 @@ impl PostgresStore {
         let path = &settings.url_file;
         files::check_private_file(path)?;
         let url = Zeroizing::new(files::read_file(path)?);
-        let config = str::from_utf8(&url).ok().and_then(|url| url.trim().parse::<Config>().ok());
-        let mut config = config.with_context(|| format!("{} holds no PostgreSQL connection string", path.display()))?;
+        let describe_failure = || format!("{} holds no usable PostgreSQL connection string", path.display());
+        let mut config: Config =
+            str::from_utf8(&url).with_context(describe_failure)?.trim().parse().with_context(describe_failure)?;
         let mut roots = RootCertStore::empty();
         if let Some(path) = &settings.root_certificate {
             for certificate in CertificateDer::pem_slice_iter(&files::read_file(path)?) {
@@ -92,7 +95,10 @@ impl PostgresStore {
             );
         }
         config.ssl_mode(if roots.is_empty() { SslMode::Disable } else { SslMode::Require });
-        config.connect_timeout(TIMEOUT).tcp_user_timeout(TIMEOUT).keepalives_idle(TIMEOUT).keepalives_interval(TIMEOUT);
+        config.connect_timeout(config.get_connect_timeout().copied().unwrap_or(DEFAULT_CONNECT_TIMEOUT));
+        config.tcp_user_timeout(TIMEOUT).keepalives_idle(TIMEOUT).keepalives_interval(TIMEOUT);
+        // Even an owner's read writes a row, so a standby or a read-only database counts as a failure.
+        config.target_session_attrs(TargetSessionAttrs::ReadWrite);
         let builder = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into());
         let tls = builder.with_safe_default_protocol_versions()?.with_root_certificates(roots).with_no_client_auth();
         let tls = MakeRustlsConnect::new(tls);
@@ -118,8 +124,24 @@ impl PostgresStore {
         Ok(transaction.commit().await?)
     }
 
-    fn run_task<'a, T>(&'a self, task: impl Future<Output = Result<T>> + Send + 'a) -> BoxFuture<'a, Result<T>> {
-        Box::pin(async { tokio::time::timeout(TIMEOUT, task).await.context("PostgreSQL did not answer in time")? })
+    /// Leaves time for each server but the last to drop all packets.
+    async fn limit_connection_time<T>(&self, connection: impl Future<Output = T>) -> Result<T> {
+        let server_count = self.config.get_hosts().len().max(self.config.get_hostaddrs().len()).max(1) as u32;
+        let timeout = TIMEOUT + *self.config.get_connect_timeout().unwrap_or(&TIMEOUT) * (server_count - 1);
+        tokio::time::timeout(timeout, connection).await.context("cannot connect to PostgreSQL in time")
+    }
+
+    /// Runs `task` on a connection of the pool. A failure closes it and the idle ones, because their server may hang,
+    /// be read-only or have been replaced.
+    async fn run_task<T>(&self, task: impl AsyncFnOnce(&mut Client) -> Result<T>) -> Result<T> {
+        let mut client = self.limit_connection_time(self.pool.get()).await??;
+        let result = tokio::time::timeout(TIMEOUT, task(&mut client)).await;
+        let result = result.context("PostgreSQL did not answer in time").flatten();
+        if result.is_err() {
+            drop(Client::take(client));
+            self.pool.retain(|_, _| false);
+        }
+        result
     }
 }
 
@@ -168,8 +190,7 @@ async fn write_changes(client: &impl GenericClient, changes: Changes, day: i64) 
 
 impl Store for PostgresStore {
     fn commit_batch(&self, batch: Batch) -> BoxFuture<'_, Result<Vec<Outcome>>> {
-        self.run_task(async {
-            let mut client = self.pool.get().await?;
+        Box::pin(self.run_task(async move |client| {
             let transaction = client.transaction().await?;
             transaction.batch_execute(TRANSACTION_SETTINGS).await?;
             // All machines lock mailboxes in ascending order, so they cannot deadlock.
@@ -189,7 +210,7 @@ impl Store for PostgresStore {
             write_changes(&transaction, changes, day).await?;
             transaction.commit().await?;
             Ok(outcomes)
-        })
+        }))
     }
 
     fn read_messages(
@@ -198,23 +219,23 @@ impl Store for PostgresStore {
         first_index: u64,
         max_count: u64,
     ) -> BoxFuture<'_, Result<(Head, Vec<StoredMessage>)>> {
-        self.run_task(async move {
+        Box::pin(self.run_task(async move |client| {
             let query = "SELECT head, message FROM mailboxes LEFT JOIN (
                     SELECT index, message FROM messages WHERE mailbox_id = $1 AND index >= $2 ORDER BY index LIMIT $3
                 ) AS page ON true WHERE id = $1 ORDER BY index";
             let (first_index, max_count) = (i64::try_from(first_index).unwrap_or(i64::MAX), max_count as i64);
-            let rows = run_query(&self.pool.get().await?, query, &[&encode(&id), &first_index, &max_count]).await?;
+            let rows = run_query(client, query, &[&encode(&id), &first_index, &max_count]).await?;
             let head = rows.first().map_or(Ok(None), |row| decode_column(row, 0))?.unwrap_or_default();
             Ok((head, rows.iter().filter_map(|row| decode_column(row, 1).transpose()).collect::<Result<_>>()?))
-        })
+        }))
     }
 
     fn read_snapshot(&self, id: MailboxId) -> BoxFuture<'_, Result<Option<SealedSnapshot>>> {
-        self.run_task(async move {
+        Box::pin(self.run_task(async move |client| {
             let query = "SELECT snapshot FROM snapshots WHERE mailbox_id = $1";
-            let rows = run_query(&self.pool.get().await?, query, &[&encode(&id)]).await?;
+            let rows = run_query(client, query, &[&encode(&id)]).await?;
             rows.first().map_or(Ok(None), |row| decode_column(row, 0))
-        })
+        }))
     }
 
     fn list_heads(
@@ -222,12 +243,12 @@ impl Store for PostgresStore {
         previous_id: Option<MailboxId>,
         max_count: usize,
     ) -> BoxFuture<'_, Result<Vec<(MailboxId, Head)>>> {
-        self.run_task(async move {
+        Box::pin(self.run_task(async move |client| {
             let query = "SELECT id, head FROM mailboxes WHERE id > $1 ORDER BY id LIMIT $2";
             let (previous_id, max_count) = (previous_id.as_ref().map(encode).unwrap_or_default(), max_count as i64);
-            let rows = run_query(&self.pool.get().await?, query, &[&previous_id, &max_count]).await?;
+            let rows = run_query(client, query, &[&previous_id, &max_count]).await?;
             rows.iter().map(|row| decode_head_row(row).map(|(id, head)| (id, head.unwrap_or_default()))).collect()
-        })
+        }))
     }
 
     fn expire_message_ids(&self, time_ms: u64) -> BoxFuture<'_, Result<()>> {
@@ -235,7 +256,7 @@ impl Store for PostgresStore {
             let statement = "DELETE FROM message_ids WHERE ctid = ANY(ARRAY(
                 SELECT ctid FROM message_ids WHERE day < $1 LIMIT 10000 FOR UPDATE SKIP LOCKED))";
             let day = (time_ms / DAY_MS) as i64;
-            while self.run_task(async { Ok(self.pool.get().await?.execute(statement, &[&day]).await?) }).await? > 0 {}
+            while self.run_task(async |client| Ok(client.execute(statement, &[&day]).await?)).await? > 0 {}
             Ok(())
         })
     }
@@ -245,21 +266,19 @@ impl Store for PostgresStore {
     }
 
     fn record_request(&self, time_ms: u64, nonce: [u8; 16]) -> BoxFuture<'_, Result<bool>> {
-        self.run_task(async move {
-            let client = self.pool.get().await?;
+        Box::pin(self.run_task(async move |client| {
             let expiry_ms = (time_ms / REQUEST_RETENTION_MS).saturating_sub(1) * REQUEST_RETENTION_MS;
             if self.request_expiry_ms.fetch_max(expiry_ms, Ordering::Relaxed) < expiry_ms {
-                run_query(&client, "DELETE FROM requests WHERE time_ms < $1", &[&(expiry_ms as i64)]).await?;
+                run_query(client, "DELETE FROM requests WHERE time_ms < $1", &[&(expiry_ms as i64)]).await?;
             }
             let statement = "INSERT INTO requests VALUES ($1, $2) ON CONFLICT DO NOTHING RETURNING true";
-            Ok(!run_query(&client, statement, &[&(time_ms as i64), &nonce.to_vec()]).await?.is_empty())
-        })
+            Ok(!run_query(client, statement, &[&(time_ms as i64), &nonce.to_vec()]).await?.is_empty())
+        }))
     }
 
     fn watch_writes<'a>(&'a self, report_write: &'a (dyn Fn(Option<MailboxId>) + Sync)) -> BoxFuture<'a, Result<()>> {
         Box::pin(async move {
-            let (client, mut connection) =
-                self.run_task(async { Ok(self.config.connect(self.tls.clone()).await?) }).await?;
+            let (client, mut connection) = self.limit_connection_time(self.config.connect(self.tls.clone())).await??;
             let read_notifications = async {
                 let mut messages = stream::poll_fn(|context| connection.poll_message(context));
                 while let Some(message) = messages.try_next().await? {
