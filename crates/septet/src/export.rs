@@ -21,8 +21,8 @@ const STATE_NAMES: [&str; 9] = [
     "webhook-secret",
 ];
 const BANK_DIRECTORY_NAMES: [&str; 4] = ["console", "data", "parameters", "secrets"];
-/// The starts of a key, a key backup and a PEM file.
-const SECRET_HEADERS: [&str; 3] = ["septet-secret-", "septet-key-backup-", "-----BEGIN "];
+/// The starts of a key, gateway keys, a key backup and a PEM file.
+const SECRET_HEADERS: [&str; 4] = ["septet-secret-", "septet-gateway-keys-", "septet-key-backup-", "-----BEGIN "];
 const MAX_INSPECTED_BYTES: usize = 4096;
 
 fn has_state_location(path: &Path) -> bool {
@@ -30,7 +30,10 @@ fn has_state_location(path: &Path) -> bool {
     let is_in_bank = |path: &Path| path.with_file_name("bank.toml").exists();
     let has_marker = MARKER_NAMES.iter().any(|name| path.with_file_name(name).exists());
     has_name(path, &MARKER_NAMES)
-        || path.extension().and_then(OsStr::to_str).is_some_and(|extension| extension.starts_with("sqlite"))
+        || path
+            .extension()
+            .and_then(OsStr::to_str)
+            .is_some_and(|extension| extension.starts_with("sqlite") || extension == "key")
         || has_name(path, &STATE_NAMES) && (has_marker || is_in_bank(path))
         || path.ancestors().any(|directory| has_name(directory, &BANK_DIRECTORY_NAMES) && is_in_bank(directory))
 }
@@ -91,6 +94,8 @@ mod tests {
             ("bank/audit.log", "{}", true),
             ("data/result.csv", "", true),
             ("court", "septet-secret-v1\n", false),
+            ("host/signing.key", "", false),
+            ("gateway.keys", "septet-gateway-keys-v1\n", false),
             ("maker.json", credentials, false),
         ] {
             let path = directory.path().join(name);

@@ -67,6 +67,11 @@ fn read_pem_file<T: PemObject>(path: &Path, object_name: &str) -> Result<Vec<T>>
     Ok(objects)
 }
 
+/// Fails unless the file at `path` has a PEM private key.
+pub fn check_private_key(path: &Path) -> Result<()> {
+    read_pem_file::<PrivateKeyDer>(path, "unencrypted PEM private key").map(drop)
+}
+
 /// Ignores certificates above the leaf's issuer, since a client can end the path at a root of its own.
 fn parse_validity(chain: &[CertificateDer]) -> Result<RangeInclusive<i64>> {
     chain.iter().take(2).try_fold(i64::MIN..=i64::MAX, |range, certificate| {

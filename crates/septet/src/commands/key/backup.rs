@@ -53,6 +53,11 @@ impl Backup {
                     .iter()
                     .any(|name| saved.file_name.starts_with(name));
                 ensure!(!is_seed || SecretStore::decode_seed(&saved.content).is_some(), describe_damage(&path));
+                let is_gateway_file = path == secrets.get_gateway_keys_path();
+                ensure!(!is_gateway_file || GatewaySecret::from_bytes(&saved.content).is_ok(), describe_damage(&path));
+                if saved.file_name == "wallet-api.key" {
+                    septet_http::check_private_key(&path).with_context(|| describe_damage(&path))?;
+                }
                 keys.push(saved);
             }
         }

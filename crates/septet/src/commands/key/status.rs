@@ -44,16 +44,21 @@ pub fn print_status(directory: &BankDirectory, output: Output) -> Result<()> {
     let mut text = describe_epochs(state)?;
     let month_keys = describe_month_keys(&certified, &mut text)?;
     let mut required_keys = Vec::new();
-    let mut unused_paths: Vec<_> = files.iter().map(|file| &file.path).collect();
     for (purpose, description, key) in list_required_keys(state, directory.get_bank()) {
         let path = files.iter().find(|file| file.key.get_encryption_key() == key).map(|file| &file.path);
         let location = path.map_or("MISSING; run `septet key restore`".into(), |path| path.display().to_string());
         writeln!(text, "Decryption key of {description}: {location}")?;
         required_keys.push(json!({ "purpose": purpose, "path": path }));
-        unused_paths.retain(|&other| Some(other) != path);
     }
+    // A key that awaits a resharing is unused too, so the backups of the key before it are still needed.
+    let current_key = current.map(|current| current.context.encryption_keys[directory.get_bank().to_index()]);
+    let unused_files = files.iter().filter(|file| current_key.is_some_and(|key| key != file.key.get_encryption_key()));
+    let unused_paths = Vec::from_iter(unused_files.map(|file| &file.path));
     for path in &unused_paths {
         writeln!(text, "Decryption key that is not in use: {}", path.display())?;
+    }
+    if open.is_none() && current_key.is_some_and(|key| key != state.encryption_keys[directory.get_bank().to_index()]) {
+        writeln!(text, "This bank's key replacement needs a further resharing. Keep the earlier backups until then.")?;
     }
     let value = json!({
         "key_set": current.map(|current| &current.key_set),
