@@ -1,6 +1,6 @@
 //! The console process.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use axum::{
     extract::{Request, State},
@@ -20,7 +20,7 @@ use crate::{
     error::STORAGE_FAILURE,
     http,
     http::ConsoleState,
-    service::{Console, officers::TokenKind},
+    service::{Console, audit::record_clean_stop, officers::TokenKind},
     web,
 };
 
@@ -37,8 +37,13 @@ pub fn run(directory: &BankDirectory) -> anyhow::Result<()> {
         tracing::debug!(%error, "cannot disable transparent huge pages");
     }
     crate::time::get_time_zone()?;
-    let runtime_directory = directory.get_data_directory(Role::Console, 0).join("runtime");
-    run_process(&runtime_directory, ASYNC_THREAD_COUNT, |context| serve_console(context, directory))
+    let (console_path, is_start_logged) = (directory.get_data_directory(Role::Console, 0), Cell::new(false));
+    let run_console = |context| serve_console(context, directory, &is_start_logged);
+    run_process(&console_path.join("runtime"), ASYNC_THREAD_COUNT, run_console)?;
+    if is_start_logged.get() {
+        record_clean_stop(&console_path)?;
+    }
+    Ok(())
 }
 
 /// A restored database can hold revoked tokens and lack deposits, so it answers nothing until it is reconciled.
@@ -76,7 +81,11 @@ async fn log_refused_access(State(console): ConsoleState, request: Request, next
     Ok(response)
 }
 
-async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyhow::Result<()> {
+async fn serve_console(
+    context: TokioContext,
+    directory: &BankDirectory,
+    is_start_logged: &Cell<bool>,
+) -> anyhow::Result<()> {
     let config = &directory.config.console;
     let tls = config.tls.as_ref().map(|tls| TlsIdentity::load(&tls.certificate, &tls.private_key)).transpose()?;
     let server = HttpServer::bind(config.web_listen, tls, HttpLimits::default())?;
@@ -99,8 +108,10 @@ async fn serve_console(context: TokioContext, directory: &BankDirectory) -> anyh
 
     tracing::info!(address = %server.get_address(), "the console is listening");
     let start_work = async {
-        let anchor_delay = console.reconciler.reconcile_at_start().await;
-        console.start_background_tasks(anchor_delay)?;
+        let newest_anchor = console.reconciler.reconcile_at_start().await;
+        console.audit_log.log_start(&directory.get_data_directory(Role::Console, 0), newest_anchor)?;
+        is_start_logged.set(true);
+        console.start_background_tasks()?;
         tracing::info!("the console has reconciled with the ledger");
         let _ = console.reconciliation.set(());
         septet_config::set_ready(true);

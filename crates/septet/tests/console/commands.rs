@@ -136,8 +136,8 @@ async fn provisions_officer_who_signs_in_and_out() {
     let export = "officer export-log --output log.jsonl --credentials token.json";
     run_successfully(consoles, export);
     let head = run_successfully(consoles, "officer verify-log log.jsonl --genesis genesis.json --bank 1");
-    // Five provisioned officers, one sign-in and the export.
-    assert_eq!(head["entry_count"], 7);
+    // Five provisioned officers, the start, one sign-in and the export.
+    assert_eq!(head["entry_count"], 8);
     assert_eq!(run_command(consoles, "officer verify-log log.jsonl --genesis genesis.json --bank 2", "").1, "failed");
     let path = consoles.devnet.path.join("log.jsonl");
     let log = std::fs::read_to_string(&path).unwrap();

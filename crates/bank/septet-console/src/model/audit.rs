@@ -9,6 +9,8 @@ use crate::time::format_time_with_seconds;
 
 /// The action of the entry that a console writes when its log lacks an entry that an anchor fixes.
 pub const MISSING_ENTRIES_ACTION: &str = "detect_missing_entries";
+/// The action of a start that follows a crash, or a reset to the snapshot of a running machine.
+pub const UNCLEAN_START_ACTION: &str = "start_console_after_unclean_stop";
 /// The action of the last entry of every export.
 pub const EXPORT_LOG_ACTION: &str = "export_audit_log";
 

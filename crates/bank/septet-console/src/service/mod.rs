@@ -30,7 +30,7 @@ pub(crate) mod tasks;
 mod text;
 pub(crate) mod transfers;
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use futures::{FutureExt as _, future::BoxFuture};
 use septet_config::BankDirectory;
@@ -159,7 +159,7 @@ impl Console {
     }
 
     /// Starts each domain's loops, and resumes the jobs that a restart interrupted.
-    pub fn start_background_tasks(&self, anchor_delay: Duration) -> Result<()> {
+    pub fn start_background_tasks(&self) -> Result<()> {
         tasks::register_metrics();
         let ledger = Arc::downgrade(&self.ledger);
         septet_config::set_readiness_check("approval_key", move || {
@@ -167,7 +167,7 @@ impl Console {
         });
         self.tasks.spawn_task(self.health.clone().sample_checkpoints());
         self.tasks.spawn_task(self.queue.clone().export_order_metrics());
-        self.tasks.spawn_task(self.audit_log.clone().run_anchor_loop(anchor_delay));
+        self.tasks.spawn_task(self.audit_log.clone().run_anchor_loop());
         self.tasks.spawn_task(self.officers.clone().follow_token_times());
         self.tasks.spawn_task(self.receipts.clone().run_receipt_loop());
         self.tasks.spawn_task(self.books.clone().follow_ledger());

@@ -139,6 +139,11 @@ fn rotate_files(
                 Ok(connection.execute(sql, identities)?)
             })?;
             copy.close()?;
+        } else {
+            // A replacement is also the remedy for a lost hashing key, so the database accepts the next one.
+            let copy = Database::open(copy_path.clone(), new_key, steps)?;
+            copy.write(|connection| Ok(connection.execute("DELETE FROM target_index_key", ())?))?;
+            copy.close()?;
         }
         ensure!(is_closed(), DatabaseInUse(path.clone()));
         fs::rename(&copy_path, &path)?;

@@ -12,17 +12,20 @@ mod text_index;
 
 use std::path::{Path, PathBuf};
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 pub use backup::{BackupManifest, create_backup, restore_backup};
 pub(crate) use database::{Database, RowExt, keep_query_plans, query_rows};
 pub(crate) use key_rotation::install_result_key;
 pub(crate) use search::Search;
 use septet_config::{BankDirectory, files};
-use septet_crypto::OrderId;
+use septet_crypto::{Digest, OrderId};
 use septet_ledger::Role;
+use septet_process::ConfigurationError;
 pub(crate) use storage_key::StorageKey;
 pub(crate) use text_index::IndexedTable;
 
+/// The keyed hash of nothing in this domain identifies the hashing key.
+pub(crate) const HASHING_KEY_ID_DOMAIN: &str = "septet/console/target-index-key-id/v1";
 const RECORDS_FILE_NAME: &str = "records.sqlite";
 const RESULTS_DIRECTORY_NAME: &str = "results";
 /// The file name and the schema of each database.
@@ -67,7 +70,25 @@ impl Storage {
         database::create_together(&DATABASES.map(|(name, _)| path.join(name)), &key.database_key)?;
         let [records, content] =
             DATABASES.map(|(name, steps)| Database::open(path.join(name), &key.database_key, steps));
-        Ok(Self { records: records?, content: content?, key, results_directory })
+        let storage = Self { records: records?, content: content?, key, results_directory };
+        storage.check_hashing_key().map(|()| storage)
+    }
+
+    /// Fails if the databases were written under a hashing key that this machine lacks. The ledger's deposit ids derive
+    /// from that key, so a console with another one would credit their references again.
+    fn check_hashing_key(&self) -> anyhow::Result<()> {
+        let known_ids = self.key.list_hashes(HASHING_KEY_ID_DOMAIN, &());
+        let sql = "SELECT key_id FROM target_index_key";
+        let stored_ids =
+            self.content.read(|connection| query_rows(connection, sql, (), |row| row.get(0).map(Digest)))?;
+        if stored_ids.iter().all(|id| known_ids.contains(id)) {
+            return Ok(());
+        }
+        let error = anyhow!(
+            "the console's databases were written with a hashing.key that this machine lacks; restore all keys of the \
+             console with `septet key restore --role console`, from a backup that follows the last key replacement"
+        );
+        Err(error.context(ConfigurationError))
     }
 
     /// Returns the result of [`read_file_identity`] for the records' file.

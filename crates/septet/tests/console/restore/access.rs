@@ -128,18 +128,18 @@ async fn refuses_request_whose_body_follows_revocation() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn anchors_overdue_log_at_start() {
+async fn anchors_log_at_start() {
     let mut consoles = Consoles::start().await;
-    consoles.kill_console(1);
-    execute_sql(&consoles, "UPDATE audit_log SET time_ms = time_ms - 60000 WHERE number = 1");
     consoles.restart_console(1).await;
-    execute_sql(&consoles, "UPDATE audit_log SET time_ms = time_ms + 60000 WHERE number = 1");
-    let find_anchor =
-        async |bank| consoles.get_client(bank, OfficerRole::Auditor).verify_audit_log().await.unwrap().anchor;
-    crate::common::wait_until("bank 1 has an anchor", async || find_anchor(1).await.is_some()).await;
-    // The console of bank 2 started earlier, so it would be first if both waited a whole interval.
-    let sequence = find_anchor(1).await.unwrap().entry.sequence;
-    assert!(find_anchor(2).await.is_none_or(|anchor| anchor.entry.sequence > sequence));
+    let entries = consoles.list_audit_entries(1).await;
+    let start = entries.iter().rfind(|entry| entry.action == UNCLEAN_START_ACTION).unwrap();
+    let find_anchor = async || {
+        let verification = consoles.get_client(1, OfficerRole::Auditor).verify_audit_log().await.unwrap();
+        verification.anchor.filter(|anchor| anchor.head.entry_count >= start.number)
+    };
+    crate::common::wait_until("an anchor covers the start", async || find_anchor().await.is_some()).await;
+    // A console that restarts more often than the interval of its anchors would otherwise never make one.
+    assert!(find_anchor().await.unwrap().entry.time_ms < start.time_ms + 60_000);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -188,19 +188,83 @@ async fn fails_a_sign_out_that_a_snapshot_could_undo() {
     assert_eq!(get_error_code(consoles.get_maker(1).get_profile().await), Some(ErrorCode::Unauthenticated));
 }
 
-#[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "the audit log has neither the entry nor a gap")]
-async fn known_issue_reports_audit_entries_that_a_snapshot_undoes() {
-    let mut consoles = Consoles::start().await;
-    // Without a worker, the result does not depend on when the periodic anchor is due.
-    consoles.cluster.kill_processes(|process| process == ProcessId::new(to_bank(1), Role::Worker));
-    consoles.kill_console(1);
+/// Sends SIGTERM to the console of bank 1, and waits for its exit.
+async fn stop_console(consoles: &mut Consoles) {
+    let console = ProcessId::new(to_bank(1), Role::Console);
+    let (_, pid) = consoles.cluster.list_pids().into_iter().find(|(process, _)| *process == console).unwrap();
+    assert!(Command::new("kill").arg(pid.to_string()).status().unwrap().success());
+    while !consoles.cluster.reap_exited().iter().any(|(process, _)| *process == console) {
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+}
+
+/// Resets the console to the files of now after it has logged a request, and requires that entry or a sign of its loss.
+async fn check_reset_to_snapshot(consoles: &mut Consoles, is_anchored: bool) {
     let files = consoles.read_console_files(1);
     consoles.restart_console(1).await;
     consoles.get_maker(1).list_orders(&OrderFilter::default(), &PageQuery::default()).await.unwrap();
+    if is_anchored {
+        let entries = consoles.list_audit_entries(1).await;
+        let start_number = entries.iter().rfind(|entry| entry.action == "start_console").unwrap().number;
+        let auditor = consoles.get_client(1, OfficerRole::Auditor);
+        while auditor
+            .verify_audit_log()
+            .await
+            .unwrap()
+            .anchor
+            .is_none_or(|anchor| anchor.head.entry_count < start_number)
+        {}
+    }
+    stop_console(consoles).await;
     consoles.overwrite_console_files(1, &files);
     consoles.restart_console(1).await;
-    let entries = consoles.list_audit_entries(1).await;
-    let has_trace = entries.iter().any(|entry| ["list_orders", MISSING_ENTRIES_ACTION].contains(&&*entry.action));
-    assert!(has_trace, "the audit log has neither the entry nor a gap");
+    let sql = "SELECT count(*) FROM audit_log WHERE action IN ('list_orders', ?, ?)";
+    let records = open_records(consoles.devnet.get_bank(to_bank(1))).unwrap();
+    let count: u64 = records.query_one(sql, [MISSING_ENTRIES_ACTION, UNCLEAN_START_ACTION], |row| row.get(0)).unwrap();
+    assert!(count > 0, "the audit log has neither the entry nor a gap");
+}
+
+/// Without a worker, the result does not depend on when an anchor is due.
+async fn start_without_worker() -> Consoles {
+    let mut consoles = Consoles::start().await;
+    consoles.cluster.kill_processes(|process| process == ProcessId::new(to_bank(1), Role::Worker));
+    consoles
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_a_reset_to_the_snapshot_of_a_running_console() {
+    let mut consoles = start_without_worker().await;
+    consoles.kill_console(1);
+    check_reset_to_snapshot(&mut consoles, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_a_reset_to_the_snapshot_of_a_stopped_console() {
+    let mut consoles = Consoles::start().await;
+    stop_console(&mut consoles).await;
+    check_reset_to_snapshot(&mut consoles, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the audit log has neither the entry nor a gap")]
+async fn known_issue_reports_a_reset_to_the_snapshot_of_a_stopped_console_in_an_outage() {
+    let mut consoles = start_without_worker().await;
+    stop_console(&mut consoles).await;
+    check_reset_to_snapshot(&mut consoles, false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the restore has lost the draft")]
+async fn known_issue_keeps_a_draft_that_is_newer_than_the_backup() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    create_backup(&consoles, "backup");
+    let request = OrderRequest::new_sample(septet_ledger::OrderKind::Freeze, "F-1", [account_id]);
+    consoles.get_maker(1).propose_order(&request).await.unwrap();
+    erase_console(&mut consoles);
+    install_backup(&mut consoles, "backup");
+    consoles.restart_console(1).await;
+    consoles.provision_officers(1);
+    let orders = consoles.get_maker(1).list_orders(&OrderFilter::default(), &PageQuery::default()).await.unwrap();
+    assert_eq!(orders.total_count, 1, "the restore has lost the draft");
 }

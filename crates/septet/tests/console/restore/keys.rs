@@ -74,6 +74,15 @@ async fn replaces_lost_result_key_and_credits_no_deposit_again() {
     assert_eq!(make_deposit(&consoles, 1, ("CASH-3", account_id, 7)).await, Ok(false));
 }
 
+async fn assert_console_refuses_to_start(consoles: &Consoles, expected_message: &str) {
+    let mut command = tokio::process::Command::new(EXECUTABLE);
+    command.args("bank run --role console --directory bank-1".split(' ')).current_dir(&consoles.devnet.path);
+    let output = tokio::time::timeout(TIMEOUT, command.kill_on_drop(true).output()).await;
+    let output = output.expect("the console runs without its hashing key").unwrap();
+    let log = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.code() == Some(78) && log.contains(expected_message), "{log}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn starts_without_its_hashing_key_only_after_a_replacement() {
     let mut consoles = Consoles::start().await;
@@ -94,18 +103,15 @@ async fn starts_without_its_hashing_key_only_after_a_replacement() {
     let secrets_path = consoles.devnet.banks[0].path.join("secrets/console");
     fs::remove_file(secrets_path.join("hashing.key")).unwrap();
 
-    let mut command = tokio::process::Command::new(EXECUTABLE);
-    command.args("bank run --role console --directory bank-1".split(' ')).current_dir(&consoles.devnet.path);
-    let output = tokio::time::timeout(TIMEOUT, command.kill_on_drop(true).output()).await;
-    let output = output.expect("the console runs without its hashing key").unwrap();
-    let log = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert!(output.status.code() == Some(78) && log.contains("hashing.key is missing"), "{log}");
+    assert_console_refuses_to_start(&consoles, "hashing.key is missing").await;
 
     for path in septet_config::SecretStore::list_key_files(&secrets_path).unwrap() {
         if path.file_name().unwrap().to_string_lossy().starts_with("anchor-") {
             fs::remove_file(path).unwrap();
         }
     }
+    // A standby that has got only the new result key has the same files.
+    assert_console_refuses_to_start(&consoles, "a hashing.key that this machine lacks").await;
     replace_result_key(&mut consoles).await;
     assert_eq!(make_deposit(&consoles, 1, ("INV-1", account_id, 5)).await, Err(ErrorCode::Conflict));
     assert_eq!(list_customer_names(&consoles).await, ["Customer 1"]);

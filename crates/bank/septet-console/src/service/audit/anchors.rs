@@ -1,7 +1,7 @@
 //! Fixes the end of the audit log on the ledger, so that a truncated or restored log is detected.
 //!
 //! Anchors are encrypted, have one size, and are submitted at a fixed interval whether or not the log has grown. Only
-//! a revocation, a sign-out, a request for a checker, its rejection and a payout file add one, and other banks cannot
+//! a start, a revocation, a sign-out, a request for a checker, its rejection and a payout file add one, and other banks cannot
 //! tell which.
 
 use std::{
@@ -10,7 +10,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rusqlite::{Connection, OptionalExtension as _};
+use rusqlite::Connection;
 use septet_crypto::Digest;
 use septet_ledger::{
     AuditAnchor, BankAction, LedgerEntry, Operation, SignedAction,
@@ -205,16 +205,6 @@ impl AuditLog {
         Ok(())
     }
 
-    /// Returns the time until the next periodic anchor, which a restart does not extend.
-    pub fn compute_anchor_delay(&self, newest: Option<AnchoredHead>, block_time_ms: u64) -> Result<Duration> {
-        let sql = "SELECT time_ms FROM audit_log WHERE number = 1";
-        let read_first_time =
-            |connection: &Connection| Ok(connection.query_one(sql, (), |row| row.get(0)).optional()?);
-        let start_ms = newest.map(|anchor| anchor.entry.time_ms).or(self.storage.records.read(read_first_time)?);
-        let age_ms = start_ms.map_or(0, |start_ms| block_time_ms.saturating_sub(start_ms));
-        Ok(ANCHOR_INTERVAL.saturating_sub(Duration::from_millis(age_ms)))
-    }
-
     /// Applies the revocations of any anchors after `read_number`, and returns the number of the newest one.
     async fn read_new_anchors(&self, read_number: u64) -> Result<u64> {
         if self.find_anchor_entry(read_number + 1).await?.is_none() {
@@ -227,8 +217,10 @@ impl AuditLog {
     }
 
     /// Submits anchors, and keeps the part of the ledger that the next start must read short.
-    pub async fn run_anchor_loop(self: Arc<Self>, first_delay: Duration) {
-        let mut due_time = Instant::now() + first_delay;
+    ///
+    /// The first anchor covers the entry of [`Self::log_start`], so it exposes any snapshot from before this start.
+    pub async fn run_anchor_loop(self: Arc<Self>) {
+        let mut due_time = Instant::now();
         let mut failures = FailureTracker::new("anchor_audit_log", ());
         let mut read_number = 0;
         loop {

@@ -3,6 +3,7 @@
 mod anchors;
 mod log;
 mod revocations;
+mod starts;
 
 use std::sync::{Arc, atomic::AtomicU64};
 
@@ -16,6 +17,7 @@ pub(crate) use self::{
     anchors::{AnchorContent, count_audit_gaps},
     log::{AuditWriter, check_last_signer},
     revocations::{CREDENTIALS_DOMAIN, ID_BYTES, USERNAME_DOMAIN},
+    starts::record_clean_stop,
 };
 use crate::{
     service::{Environment, ledger::Ledger, operations::Operations},

@@ -66,7 +66,7 @@ impl OrderStore {
     /// An index of release 0.2.0 has no key id, and can mix several keys. Its entries stay, so that searches are
     /// complete while the missing ones are added.
     fn reset_outdated_index(&self) -> Result<()> {
-        let key_id = self.storage.key.hash_value("septet/console/target-index-key-id/v1", &()).0;
+        let key_id = self.storage.key.hash_value(crate::storage::HASHING_KEY_ID_DOMAIN, &()).0;
         let sql = "SELECT key_id FROM target_index_key";
         let stored_ids: Vec<[u8; 32]> =
             self.storage.content.read(|connection| query_rows(connection, sql, (), |row| row.get(0)))?;

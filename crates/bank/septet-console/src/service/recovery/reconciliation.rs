@@ -18,7 +18,7 @@ use super::{
 use crate::{
     Result,
     error::require,
-    model::{IdentityRecord, IdentityStatus},
+    model::{AnchoredHead, IdentityRecord, IdentityStatus},
     service::{
         audit::AnchorContent,
         customers::find_account,
@@ -49,22 +49,22 @@ struct CommittedAction {
 }
 
 impl Reconciler {
-    /// Waits until the database has all that the ledger can tell of its past, and returns the first anchor's delay.
-    pub async fn reconcile_at_start(self: &Arc<Self>) -> Duration {
+    /// Waits until the database has all that the ledger can tell of its past, and returns the newest anchor that it has.
+    pub async fn reconcile_at_start(self: &Arc<Self>) -> Option<AnchoredHead> {
         let mut failures = FailureTracker::new("reconcile", ());
         let mut start_ms = None;
         loop {
             let result = self.attempt_reconciliation(&mut start_ms).await;
             failures.record_result(&result);
-            if let Ok(anchor_delay) = result {
-                return anchor_delay;
+            if let Ok(newest_anchor) = result {
+                return newest_anchor;
             }
             tokio::time::sleep(RETRY_DELAY).await;
         }
     }
 
     /// `start_ms` keeps the block time at which the ledger was first known to be current.
-    async fn attempt_reconciliation(self: &Arc<Self>, start_ms: &mut Option<u64>) -> Result<Duration> {
+    async fn attempt_reconciliation(self: &Arc<Self>, start_ms: &mut Option<u64>) -> Result<Option<AnchoredHead>> {
         // The validator may have been restored too. The others answer no replaced console key, which thus signs no entry.
         let block_time_ms = self.ledger.wait_for_current_ledger().await?.time_ms;
         self.check_rule_version().await?;
@@ -85,10 +85,9 @@ impl Reconciler {
             // From here on, an anchor names each revocation of credentials, which a restore relies on.
             Ok(connection.execute("UPDATE console_state SET is_anchored = TRUE", ())?)
         })?;
-        let anchor_delay =
-            self.audit_log.compute_anchor_delay(self.audit_log.check_newest_anchor().await?, block_time_ms)?;
-        // A console that was taken for lost learns of its replacement from that one's anchors.
-        Ok(if self.finish_restore(start_ms).await? { Duration::ZERO } else { anchor_delay })
+        let newest_anchor = self.audit_log.check_newest_anchor().await?;
+        self.finish_restore(start_ms).await?;
+        Ok(newest_anchor)
     }
 
     /// Records the bank's actions up to the end of the ledger. At the start, a lost one reveals a restore.

@@ -70,14 +70,14 @@ pub(crate) fn check_database_file(directory: &BankDirectory, storage: &Storage, 
 }
 
 impl Reconciler {
-    /// Ends a reconciliation that began at the block time `start_ms`, and returns whether it followed a restore.
+    /// Ends a reconciliation that began at the block time `start_ms`.
     ///
     /// Every later copy of the database file is detectable. Until a console has served, a copy revives nothing.
-    pub(super) async fn finish_restore(&self, start_ms: u64) -> Result<bool> {
+    pub(super) async fn finish_restore(&self, start_ms: u64) -> Result<()> {
         let file_identity = self.storage.read_file_identity()?;
         let block_time_ms = self.ledger.refresh_ledger_status().await?.time_ms;
         let marker_path = self.directory.path.join(START_MARKER_NAME);
-        let is_restored = self.storage.records.write(|connection| {
+        self.storage.records.write(|connection| {
             let is_restored: bool =
                 connection.query_one("SELECT is_restored FROM console_state", (), |row| row.get(0))?;
             if is_restored {
@@ -94,11 +94,11 @@ impl Reconciler {
             connection.execute(sql, (totp::to_step(block_time_ms), is_restored))?;
             connection.execute("UPDATE officers SET is_newly_provisioned = FALSE", ())?;
             connection.execute("UPDATE console_state SET file_identity = ?, is_restored = FALSE", [file_identity])?;
-            Ok(is_restored)
+            Ok(())
         })?;
         if !marker_path.exists() {
             files::write_private_file(&marker_path, &[])?;
         }
-        Ok(is_restored)
+        Ok(())
     }
 }
