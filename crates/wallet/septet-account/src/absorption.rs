@@ -1,9 +1,9 @@
-//! Absorbs the notes that no payment has absorbed, because holds and statements cover only the states.
+//! Absorbs the notes that no payment has absorbed, because a court cannot find another account's note until then.
 
 use crate::Account;
 use crate::attempts::end_attempt;
 use crate::chains::Action;
-use crate::planner::{plan_absorption, select_notes};
+use crate::planner::{plan_absorption, select_notes, select_sweep_notes};
 use crate::step::Step;
 use septet_crypto::Subaccount;
 
@@ -18,20 +18,33 @@ pub(crate) fn select_due_notes(account: &mut Account, time_ms: u64) {
         account.notes.get_note(position).is_some_and(|note| time_ms.saturating_sub(note.time_ms) >= max_age_ms)
     };
     account.due_positions = account.notes.list_positions(0).filter(is_due).collect();
+    account.must_sweep = false;
 }
 
-/// Leaves the due notes to the next sync if a payment is waiting or the account is frozen.
+/// Selects all notes of a frozen account.
+pub(crate) fn select_all_notes(account: &mut Account) {
+    (account.due_positions, account.must_sweep) = (account.notes.list_positions(0).collect(), true);
+}
+
+/// Leaves the due notes to the next sync if a payment is waiting, or if a freeze stops their absorption.
 pub(crate) fn cancel_due_absorption(account: &mut Account, step: &mut Step) {
-    if account.payments.count_waiting() == 0 && account.frozen_time_ms.is_none() {
-        return;
-    }
-    let due_positions = std::mem::take(&mut account.due_positions);
+    let (is_paying, is_frozen) = (account.payments.count_waiting() > 0, account.frozen_time_ms.is_some());
     if let Some(attempt) = &account.chains[Subaccount::MAIN].attempt
-        && attempt.action == Action::Absorb
+        && matches!(attempt.action, Action::Absorb | Action::Sweep)
         && attempt.submissions.is_none()
-        && attempt.positions.iter().any(|position| due_positions.contains(position))
     {
-        end_attempt(account, step, Subaccount::MAIN);
+        let is_due = |position| account.due_positions.contains(position);
+        // The planner would start the absorption of an exposed or flagged note again at once.
+        let can_wait = |&position: &u64| {
+            account.notes.get_note(position).is_some_and(|note| !note.is_exposed && !note.note.is_registered)
+        };
+        let is_stopped = is_frozen && !attempt.is_sweep() && attempt.positions.iter().any(can_wait);
+        if is_stopped || is_paying && attempt.positions.iter().any(is_due) {
+            end_attempt(account, step, Subaccount::MAIN);
+        }
+    }
+    if is_paying || is_frozen && !account.must_sweep {
+        account.due_positions.clear();
     }
 }
 
@@ -41,9 +54,13 @@ pub(crate) fn plan_due_absorption(account: &mut Account, step: &mut Step) {
         return;
     }
     let due_notes = account.notes.list_free().rev().filter(|(_, position)| account.due_positions.contains(position));
-    let positions = select_notes(account, Subaccount::MAIN, due_notes);
+    let (action, positions) = if account.must_sweep {
+        (Action::Sweep, select_sweep_notes(account, Subaccount::MAIN, due_notes))
+    } else {
+        (Action::Absorb, select_notes(account, Subaccount::MAIN, due_notes))
+    };
     if positions.is_empty() {
         account.due_positions.clear();
     }
-    plan_absorption(account, step, Subaccount::MAIN, Action::Absorb, positions);
+    plan_absorption(account, step, Subaccount::MAIN, action, positions);
 }

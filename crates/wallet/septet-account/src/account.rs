@@ -175,6 +175,8 @@ pub struct Account {
     pub(crate) due_positions: BTreeSet<u64>,
     /// Whether it has had an [`Input::StartListening`].
     pub(crate) is_listening: bool,
+    /// Whether an [`Input::SweepNotes`] has selected them instead.
+    pub(crate) must_sweep: bool,
     pub(crate) request_ids: RequestIds,
 }
 
@@ -234,6 +236,7 @@ impl Account {
             may_burn: false,
             due_positions: BTreeSet::new(),
             is_listening: false,
+            must_sweep: false,
             request_ids: RequestIds::default(),
         };
         for bytes in working_values {
@@ -479,6 +482,7 @@ impl Account {
                 self.frozen_time_ms = None;
                 absorption::select_due_notes(self, time_ms);
             }
+            Input::SweepNotes => absorption::select_all_notes(self),
             Input::ApplyRestart(restart) => rollback::apply_restart(self, step, &restart),
             Input::Answer(request, _) if request.0 < self.request_ids.first_valid => {}
             Input::Answer(request, answer) => self.apply_answer(step, request, answer),

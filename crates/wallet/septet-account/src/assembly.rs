@@ -62,6 +62,7 @@ pub(crate) struct Draft<'a> {
     /// The subaccount's latest state, or any state of the account if it has none. An opening has no source.
     pub source: Option<AccountState>,
     pub notes: Vec<Note>,
+    pub is_sweep: bool,
     /// The id whose caller key the operation spends, in the input that would otherwise absorb a note.
     pub name: Option<PaymentId>,
     pub is_parallel: bool,
@@ -78,7 +79,6 @@ pub(crate) struct Assembly {
 /// Returns `None` if `witness` lacks a path or the freeze witness, or the amounts do not fit the balance.
 pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &Witness) -> Option<Assembly> {
     let (keys, ledger) = (&identity.keys, &identity.ledger);
-    let is_sweep = draft.notes.len() > 1;
     let header = TransitionHeader {
         ledger_id: ledger.id,
         circuit_version: witness.circuit_version,
@@ -102,7 +102,7 @@ pub(crate) fn assemble_operation(identity: &Identity, draft: &Draft, witness: &W
             .encrypt(keys, commitment)
     };
 
-    if is_sweep {
+    if draft.is_sweep {
         let sweep: SweepWitness = build_transition(identity, draft, witness, &salt)?;
         let (inputs, state) = sweep.compute_effects(&context).ok()?;
         let state_ciphertext = encrypt_record(&state, &inputs.transition.state_commitment);

@@ -46,9 +46,9 @@ pub(crate) fn start_attempt(
         Some(Attempt { action, payment, positions, submissions: None, phase, failure_count: 0, second_delay });
 }
 
-/// Returns the longest delay of an attempt with the notes at `positions`. A sweep has none.
+/// Returns the longest delay of an attempt with the notes at `positions`. A shop's sweep has none.
 fn get_max_delay_ms(account: &Account, positions: &[u64]) -> u32 {
-    if positions.len() > 1 { 0 } else { account.settings.max_delay_ms }
+    if positions.len() > 1 && account.settings.can_sweep { 0 } else { account.settings.max_delay_ms }
 }
 
 /// Concurrent attempts share their anchor and the nodes that were read, so the read concerns all of them.
@@ -228,7 +228,7 @@ fn request_check(account: &mut Account, step: &mut Step, subaccount: Subaccount)
 fn request_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount) {
     let source = account.chains[subaccount].head.or(account.chains[Subaccount::MAIN].head);
     let mut positions = get_attempt(account, subaccount).positions.clone();
-    let is_sweep = positions.len() > 1;
+    let is_sweep = get_attempt(account, subaccount).is_sweep();
     positions.extend(source.map(|head| head.position));
     let request = account.request_ids.add_request(step, Request::FetchWitness { positions, is_sweep });
     get_attempt(account, subaccount).phase = Phase::Fetching { request, source };
@@ -237,7 +237,7 @@ fn request_witness(account: &mut Account, step: &mut Step, subaccount: Subaccoun
 /// Returns whether the attempt may be proved under `witness`, and otherwise abandons or delays it.
 fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount, witness: &Witness) -> bool {
     let Attempt { action, payment, positions, submissions, .. } = get_attempt(account, subaccount).clone();
-    if action == Action::Open || positions.len() > 1 {
+    if action == Action::Open || get_attempt(account, subaccount).is_sweep() {
         return true;
     }
     account.frozen_time_ms = witness.freeze_witness.is_none().then_some(witness.anchor.time_ms);
@@ -323,7 +323,7 @@ fn request_proof(
     let attempt = account.chains[subaccount].attempt.as_ref().expect("the subaccount has an attempt");
     let purpose = match attempt.action {
         Action::Open => Purpose::Opening,
-        Action::Absorb | Action::Gather => Purpose::Absorption,
+        Action::Absorb | Action::Gather | Action::Sweep => Purpose::Absorption,
         Action::Move(amount) => Purpose::Move(amount),
         Action::RecordAlias(alias) => Purpose::Alias(alias),
         Action::Burn(amount) => Purpose::Burn(amount),
@@ -337,6 +337,7 @@ fn request_proof(
         subaccount,
         source: source.map(|head| head.state),
         notes,
+        is_sweep: attempt.is_sweep(),
         name: get_name(account, attempt),
         is_parallel: account.progress.is_parallel || account.settings.subaccount_count > 1,
         purpose,

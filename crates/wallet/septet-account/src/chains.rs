@@ -37,6 +37,8 @@ pub(crate) enum Action {
     Move(Amount),
     RecordAlias(PaymentId),
     Burn(Amount),
+    /// Absorbs even a single note with the sweep circuit, the only one that a frozen account can use.
+    Sweep,
 }
 
 /// The answer that an attempt waits for.
@@ -115,6 +117,10 @@ pub(crate) enum SecondDelay {
 }
 
 impl Attempt {
+    pub fn is_sweep(&self) -> bool {
+        self.positions.len() > 1 || self.action == Action::Sweep
+    }
+
     pub fn is_waiting_for(&self, id: RequestId) -> bool {
         match &self.phase {
             Phase::Suspended | Phase::Waiting { .. } => false,

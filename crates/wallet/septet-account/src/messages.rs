@@ -65,6 +65,9 @@ pub enum Input {
     /// The account is not frozen at block time `time_ms`. The wallet absorbs the notes that are two days old, or all
     /// notes if the account is held. A payment cancels the absorptions that have not been submitted.
     AbsorbNotes { time_ms: u64 },
+    /// The account is frozen, and the ledger has the sweep circuit. The wallet absorbs all notes with that, because the
+    /// freeze hides any hold.
+    SweepNotes,
     /// Undoes the lost blocks of a restart, once. It must precede every input that comes from the restarted ledger.
     ApplyRestart(RestartCutoff),
     /// The driver has just done something that could identify the wallet, such as reading its mailbox.

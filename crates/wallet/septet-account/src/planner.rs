@@ -48,7 +48,9 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
         } else if account.notes.list_free().len() >= SWEEP_NOTE_COUNT && !must_avoid_sweep(account, subaccount) {
             // Fewer notes wait for later payments, each of which absorbs one at no cost.
             let positions = select_notes(account, subaccount, account.notes.list_free());
-            plan_absorption(account, step, subaccount, Action::Absorb, positions);
+            if positions.len() > 1 || account.frozen_time_ms.is_none() {
+                plan_absorption(account, step, subaccount, Action::Absorb, positions);
+            }
         }
     }
     plan_due_absorption(account, step);
@@ -62,8 +64,9 @@ fn must_avoid_sweep(account: &Account, subaccount: Subaccount) -> bool {
 /// Ends the unsubmitted sweeps if [`crate::Settings::can_sweep`] has become false, which frees their notes.
 fn cancel_unprovable_sweeps(account: &mut Account, step: &mut Step) {
     while !account.settings.can_sweep
-        && let Some(subaccount) =
-            account.chains.find_attempt(|attempt| attempt.positions.len() > 1 && attempt.submissions.is_none())
+        && let Some(subaccount) = account.chains.find_attempt(|attempt| {
+            attempt.positions.len() > 1 && attempt.action != Action::Sweep && attempt.submissions.is_none()
+        })
     {
         end_attempt(account, step, subaccount);
     }
@@ -159,8 +162,8 @@ pub(crate) fn list_idle_subaccounts(account: &Account) -> Vec<Subaccount> {
     subaccounts
 }
 
-/// Returns the first `candidates` that one operation of `subaccount` can absorb.
-pub(crate) fn select_notes(
+/// Returns the first `candidates` that one sweep of `subaccount` can absorb.
+pub(crate) fn select_sweep_notes(
     account: &Account,
     subaccount: Subaccount,
     candidates: impl Iterator<Item = (Amount, u64)>,
@@ -170,7 +173,16 @@ pub(crate) fn select_notes(
         balance += u128::from(amount);
         balance <= MAX_BALANCE
     });
-    let mut positions: Vec<_> = fitting.map(|(_, position)| position).collect();
+    fitting.map(|(_, position)| position).collect()
+}
+
+/// Returns the first `candidates` that the cheapest operation of `subaccount` absorbs.
+pub(crate) fn select_notes(
+    account: &Account,
+    subaccount: Subaccount,
+    candidates: impl Iterator<Item = (Amount, u64)>,
+) -> Vec<u64> {
+    let mut positions = select_sweep_notes(account, subaccount, candidates);
     if !account.settings.can_sweep || positions.len() < MIN_SWEEP_NOTE_COUNT {
         positions.truncate(1);
     }

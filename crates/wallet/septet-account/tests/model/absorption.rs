@@ -34,6 +34,18 @@ fn absorbs_old_notes_in_a_sync_and_all_notes_of_a_held_account() {
 }
 
 #[test]
+fn sweeps_all_notes_of_a_frozen_account_in_a_sync() {
+    for (settings, note_count) in [(Settings::default(), 1), (Settings::default(), 20), (SHOP, 3)] {
+        let mut world = create_world(settings, 0);
+        set_restriction(&mut world, Restriction::Frozen);
+        (0..note_count).for_each(|_| world.make_deposit(PAYER, 10));
+        assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 5)]), [Err(Failure::Frozen)]);
+        assert_eq!(run_sync(&mut world), 0);
+        assert_eq!(world.get_balance(PAYER).total, 10 * note_count);
+    }
+}
+
+#[test]
 fn cancels_the_absorptions_of_a_sync_for_a_payment_or_a_freeze() {
     let mut world = create_world(Settings::default(), 100);
     (0..5).for_each(|_| world.make_deposit(PAYER, 10));

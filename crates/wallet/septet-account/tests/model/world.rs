@@ -270,6 +270,8 @@ impl World {
         if self.ledger.accounts[&wallet.account_id].restriction != Restriction::Frozen {
             let amounts = self.ledger.get_held_amounts(wallet.account_id);
             wallet.inputs.extend([Input::UpdateHolds { amounts, time_ms }, Input::AbsorbNotes { time_ms }]);
+        } else {
+            wallet.inputs.extend([Input::SweepNotes]);
         }
     }
 

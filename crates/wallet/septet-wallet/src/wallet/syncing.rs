@@ -47,8 +47,12 @@ impl Draft<'_> {
     /// Starts the absorption of the notes that were due at the last sync.
     fn absorb_notes(&mut self) {
         let status = self.store.get_status();
-        let time_ms = status.synced_time_ms.filter(|_| !status.is_frozen && status.note_count > 0);
-        self.inputs.extend(time_ms.map(|time_ms| Input::AbsorbNotes { time_ms }));
+        let Some(time_ms) = status.synced_time_ms.filter(|_| status.note_count > 0) else { return };
+        if !status.is_frozen {
+            self.inputs.push(Input::AbsorbNotes { time_ms });
+        } else if !self.engine.network.get_shared().lacks_sweep_circuit() {
+            self.inputs.push(Input::SweepNotes);
+        }
     }
 
     /// Saves `mail` together with the cursors that follow it, and returns whether more follows.
@@ -314,7 +318,7 @@ impl Wallet {
     }
 
     /// Completes the pending payments and their deliveries, absorbs the notes that are two days old or that a hold
-    /// needs, and acknowledges the mailboxes. The first call also opens the account, and migrates its notes of the first
+    /// or a freeze needs, and acknowledges the mailboxes. The first call also opens the account, and migrates its notes of the first
     /// circuit.
     pub async fn complete_pending_work(&self) -> Result<()> {
         let (engine, failure_count) = (&self.engine, self.engine.get_failure_count());
