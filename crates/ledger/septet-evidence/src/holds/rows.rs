@@ -137,6 +137,9 @@ pub struct OrderRow {
     pub hold_id: Option<HoldId>,
     /// The ordered amount. A lift of the whole hold has none.
     pub amount: Option<Amount>,
+    /// Whether `amount` is absent because the reader may not know it.
+    #[serde(default)]
+    pub is_amount_hidden: bool,
     /// The priority of a new hold.
     pub priority: Option<u16>,
     /// The expiry of a new hold.
@@ -167,7 +170,13 @@ impl OrderRow {
             format_text(self.case_number.as_ref()),
             format_text(self.account),
             format_text(self.hold_id),
-            if is_whole_hold { Cell::from_text("all") } else { format_amount(self.amount) },
+            if self.is_amount_hidden {
+                Cell::from_text("hidden")
+            } else if is_whole_hold {
+                Cell::from_text("all")
+            } else {
+                format_amount(self.amount)
+            },
             format_number(self.priority.map(|priority| priority.to_string())),
             format_text(self.expiry_ms.map(format_time)),
             Cell::from_text(self.status),

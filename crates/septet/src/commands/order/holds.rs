@@ -117,13 +117,15 @@ fn format_row(row: &OrderRow, currency: &Currency) -> [String; ROW_HEADER.len()]
 }
 
 /// Describes the terms and the totals of an order or a batch, with one line for each.
-pub fn format_totals(RowSummary { terms, totals, .. }: &RowSummary, currency: &Currency) -> String {
+pub fn format_totals(RowSummary { terms, totals, first_rows }: &RowSummary, currency: &Currency) -> String {
     let mut text = match terms {
         HoldTerms::Hold { is_urgent } => format!("Timing: {}\n", if *is_urgent { "urgent" } else { "routine" }),
         HoldTerms::LiftHold => String::new(),
         HoldTerms::Seize { court_account } => format!("Court's account: {court_account}\n"),
     };
-    text += &format!("Total of the stated amounts: {}\n", currency.format_amount(totals.ordered_amount));
+    if !first_rows.iter().any(|row| row.is_amount_hidden) {
+        text += &format!("Total of the stated amounts: {}\n", currency.format_amount(totals.ordered_amount));
+    }
     if totals.applied_count + totals.refused_count > 0 {
         let applied_amount = currency.format_amount(totals.applied_amount);
         text += &format!(

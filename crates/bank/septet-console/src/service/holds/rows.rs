@@ -88,7 +88,7 @@ impl Holds {
         Ok(stored)
     }
 
-    async fn load_rows(&self, order: &OrderRecord) -> Result<(HoldTerms, Vec<OrderRow>)> {
+    async fn load_rows(&self, officer: &Officer, order: &OrderRecord) -> Result<(HoldTerms, Vec<OrderRow>)> {
         let stored = self.load_stored_rows(order)?;
         let mut rows = stored.rows.clone();
         if order.sequence.is_some() {
@@ -96,11 +96,17 @@ impl Holds {
             let committed = committed.ok_or_else(|| to_ledger_error("it lacks the outcomes of the order's rows"))?;
             OrderRow::apply_outcomes(&mut rows, &committed.outcomes);
         }
+        // A seizure of `all` and the cause of an exclusion state what a hold has caught. Only committed rows are public.
+        if order.kind == OrderKind::Seize && !officer.has_permission(Permission::ViewResults) {
+            for row in rows.iter_mut().filter(|row| matches!(row.status, RowStatus::Pending | RowStatus::Excluded)) {
+                (row.amount, row.is_amount_hidden, row.cause) = (None, true, None);
+            }
+        }
         Ok((stored.terms, rows))
     }
 
-    pub async fn summarize_rows(&self, order: &OrderRecord) -> Result<RowSummary> {
-        let (terms, rows) = self.load_rows(order).await?;
+    pub async fn summarize_rows(&self, officer: &Officer, order: &OrderRecord) -> Result<RowSummary> {
+        let (terms, rows) = self.load_rows(officer, order).await?;
         let totals = RowTotals::from_rows(&rows);
         let first_rows = rows.into_iter().filter(|row| row.status != RowStatus::Excluded).take(MAX_SUMMARIZED_ROWS);
         Ok(RowSummary { terms, totals, first_rows: first_rows.collect() })
@@ -134,7 +140,7 @@ impl Holds {
     ) -> Result<Page<RowResult>> {
         officer.check_permission(Permission::ViewOrders)?;
         let order = self.storage.records.read(|connection| load_order(connection, order_id))?;
-        let (_, rows) = self.load_rows(&order).await?;
+        let (_, rows) = self.load_rows(officer, &order).await?;
         self.audit_log.log_page_view(officer, "view_rows", order_id, query)?;
         let pattern = SearchPattern::from_text(&query.search);
         let is_match = |row: &&OrderRow| {
@@ -190,7 +196,7 @@ impl Holds {
         order: &OrderRecord,
         is_xlsx: bool,
     ) -> Result<Vec<u8>> {
-        let (_, rows) = self.load_rows(order).await?;
+        let (_, rows) = self.load_rows(officer, order).await?;
         let results = self.add_states(officer, (order.kind, rows), MAX_BALANCE_WAIT).await?;
         let (currency, is_hold) = (&self.genesis.currency, order.kind == OrderKind::Hold);
         let state_names: &[&str] =

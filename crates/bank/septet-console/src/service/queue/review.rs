@@ -49,13 +49,14 @@ impl OrderQueue {
             is_seizure_confirmed: false,
             seizure_error: None,
         };
-        let result = limit_query_time(self.compare_with_ledger(&order, &labels, &mut review)).await;
+        let result = limit_query_time(self.compare_with_ledger(officer, &order, &labels, &mut review)).await;
         review.ledger_error = result.err().map(|error| error.message);
         Ok(review)
     }
 
     async fn compare_with_ledger(
         &self,
+        officer: &Officer,
         order: &OrderRecord,
         labels: &[TargetLabel],
         review: &mut OrderReview,
@@ -64,7 +65,7 @@ impl OrderQueue {
             review.revocation_sequence = self.orders.find_revocation(order.proposer, order.order_id).await?;
         }
         if has_rows(order.kind) && order.document_name.is_some() {
-            review.rows = Some(self.holds.summarize_rows(order).await?);
+            review.rows = Some(self.holds.summarize_rows(officer, order).await?);
         }
         if let Some(court_key) = order.get_court_key().or(order.batch_key).filter(|_| order.is_open()) {
             match self.ledger.check_court_key(&order.court, court_key).await {
@@ -85,7 +86,12 @@ impl OrderQueue {
                 review.unregistered_count = statuses.iter().filter(|status| !status.is_registered).count();
                 review.still_frozen_count = statuses.iter().filter(has_other_freeze).count();
             }
-            OrderKind::Seize if order.is_open() && order.target_error.is_none() => {
+            // The outcome of the check tells what the holds have caught.
+            OrderKind::Seize
+                if order.is_open()
+                    && order.target_error.is_none()
+                    && officer.has_permission(Permission::ViewResults) =>
+            {
                 let result = self.holds.check_seizure(order.order_id, SEIZURE_CHECK_WAIT).await;
                 (review.is_seizure_confirmed, review.seizure_error) =
                     (result.is_ok(), result.err().map(|error| error.message));

@@ -71,8 +71,8 @@ async fn show_holds(
     };
     let content = html! {
         p.lead {
-            "A held account can receive, and can pay what exceeds its holds. Money that it has received counts as caught "
-            "once its wallet has absorbed it."
+            "A held account can receive, and can pay what exceeds its holds. A payment from another account counts as caught "
+            "once the debtor's wallet has absorbed it."
         }
         (render_search(&query, "Account id or address", html! {}))
         div #holds data-live="slow" {

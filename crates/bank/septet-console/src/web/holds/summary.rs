@@ -86,8 +86,8 @@ pub async fn render_report(session: &Session, order: &OrderRecord, query: &PageQ
     let (holds, officer) = (&session.console.holds, &session.officer);
     let caught_note = html! { p {
         "What a hold has caught is this bank's own decryption of the account's balance at the stated time, from five "
-        "banks' verified shares. The offline check does not cover it. Incoming payments that the debtor's wallet had "
-        "not absorbed by then are blocked, but not counted."
+        "banks' verified shares. The offline check does not cover it. It is a lower bound: payments that the debtor's "
+        "wallet had not absorbed by then are blocked, but not counted."
     } };
     if order.kind == OrderKind::Balances {
         let page =
@@ -98,7 +98,8 @@ pub async fn render_report(session: &Session, order: &OrderRecord, query: &PageQ
             (caught_note)
         });
     }
-    let (summary, page) = (holds.summarize_rows(order).await?, holds.list_rows(officer, order.order_id, query).await?);
+    let (summary, page) =
+        (holds.summarize_rows(officer, order).await?, holds.list_rows(officer, order.order_id, query).await?);
     Ok(html! {
         h2 { "Effect" }
         p.notice.warning[count_omitted_rows(order) > 0] { (describe_effect(order)) }

@@ -46,6 +46,7 @@ fn render_state(session: &Session, hold: &HoldState) -> Markup {
             Some(CaughtAmount::Known { amount, time_ms }) => {
                 div.nowrap { strong { "Caught " (format_amount(session, amount)) } }
                 small { "as of " (format_time(time_ms)) }
+                @if amount < hold.remaining_amount { small { "It also blocks payments that the wallet has not absorbed." } }
             }
             Some(CaughtAmount::Pending) => small { "The balance is being decrypted." },
             Some(CaughtAmount::Outdated) => small { "What it has caught needs a balance order." },
@@ -96,6 +97,7 @@ pub(super) fn render_row(
         td.number {
             @match row.applied_amount.or(row.amount) {
                 Some(amount) => (format_amount(session, amount)),
+                None if row.is_amount_hidden => "Hidden",
                 None => { @if row.hold_id.is_some() { "All" } }
             }
             (render_terms(row.priority, row.expiry_ms))
