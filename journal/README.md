@@ -35,6 +35,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 |---|---|
 | [verifiable-dealings](verifiable-dealings.md) | How every honest bank gets a correct share of the escrow key without a complaint round. |
 | [person-search](person-search.md) | How an order finds a person's accounts without putting the person on the ledger. |
+| [statement-accounting](statement-accounting.md) | What a statement and a seizure count, and why a bundle has no tracing key. |
 | [statements](statements.md) | How one approval authorizes a disclosure by account and period, and who learns the tracing keys. |
 | [monthly-keys](monthly-keys.md) | How custodians generate and reshare a tracing key for each month. |
 | [committee-chain](committee-chain.md) | How verifiers follow the banks' keys from genesis. |

@@ -93,7 +93,7 @@ those inputs, they give a witness that would pass without it.
 
 ## Counting unabsorbed self-payments
 
-The design allowed approvers to count these notes, but no balance inquiry does: `Balances::add_trace` adds only states. A comparison of the specification with the code showed this. The rule, for whoever implements it, was:
+The design allowed approvers to count these notes, but until 0.5.0 [no balance inquiry did](bugs/fixed/held-debtor-moves-caught-money-into-notes.md). The rule is:
 
 > A held account can move money from subaccounts 1 to 63 into notes for itself, and never absorb them. It cannot spend that money, and it does
 > not escape a seizure either. Such a payment has a tag, and the first circuit cannot spend its note while the account is held. `sum` may therefore also include the

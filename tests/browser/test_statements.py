@@ -2,6 +2,7 @@
 
 import csv
 from datetime import date, timedelta
+from decimal import Decimal
 from pathlib import Path
 
 from playwright.sync_api import expect
@@ -48,10 +49,15 @@ def test_discloses_statement(consoles: Consoles, network: Network, references: l
     page = consoles.open_page(1, "maker", order_path)
     click_link(page, "Open the result")
     check_page(page, "statement", "The statement cannot contain")
+    expect(page.locator("#accounts")).to_contain_text("At least 5")
+    expect(page.locator("#accounts")).not_to_contain_text("omplete")
     expect(page.get_by_role("row", name=references[3])).to_contain_text("\N{MINUS SIGN}320.25")
 
     rows = read_csv(download_file(page, "CSV"))
-    assert (rows[0]["Kind"], rows[0]["Balance"]) == ("Opening balance (complete)", "0.00")
+    assert (rows[0]["Kind"], rows[0]["Balance"]) == ("Opening balance (lower bound)", "0.00")
+    closing = next(Decimal(row["Balance"]) for row in rows if row["Kind"] == "Closing balance (lower bound)")
+    assert sum(Decimal(row["Credit"] or 0) - Decimal(row["Debit"] or 0) for row in rows) == closing
+    assert any(row["Kind"] == "Limit" and "lower bounds" in row["Note"] for row in rows)
     assert ("Deposit", "5000.00") in [(row["Kind"], row["Credit"]) for row in rows]
     payments = [(row["Reference"], row["Counterparty"], row["Debit"]) for row in rows if row["Debit"]]
     assert (references[3], payee_id, "320.25") in payments

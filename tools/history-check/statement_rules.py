@@ -51,8 +51,8 @@ def list_recorded_rows(history: History, name: str) -> list[tuple[Row, float]]:
 
 
 def get_signed_amount(kind: str, amount: int) -> int:
-    """A seizure stays in the balance until its burn."""
-    return amount if kind in CREDIT_KINDS else -amount * (kind != "seizure")
+    """A seizure is the debit, and its burn changes no balance."""
+    return amount if kind in CREDIT_KINDS else -amount * (kind not in ("burn", "own_transfer"))
 
 
 def check_account(history: History, event: Json, name: str, recorded_rows: list[tuple[Row, float]]) -> None:
@@ -72,7 +72,7 @@ def check_account(history: History, event: Json, name: str, recorded_rows: list[
     # No client sees an absorption. A wallet that has paid everything out has absorbed all that it had received.
     movements = [(row[1], get_signed_amount(row[0], row[3])) for row, _ in recorded_rows]
     empty_sequence = max((item for item, _ in movements if not sum_before(movements, item + 1)), default=-1)
-    missing = [row for row in expected - actual if row[0] not in CREDIT_KINDS or row[1] < empty_sequence]
+    missing = [row for row in expected - actual if row[0] != "incoming" or row[1] < empty_sequence]
     history.require(not missing, "missing_statement_row", f"{context}: {missing}", event)
 
     summary = next(item for item in event["result"]["accounts"] if item["account"] == account)

@@ -19,8 +19,8 @@ def test_decrypts_the_same_rows_as_the_console(outputs, name):
     report = json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
     rows = [{"account": each["account"], "row": row} for each in report["accounts"] for row in each["rows"]]
     assert rows == outputs.statement["rows"]["items"]
-    balances = [(each["opening_balance"], each["closing_balance"]) for each in report["accounts"]]
-    assert balances == [(each["opening_balance"], each["closing_balance"]) for each in outputs.statement["accounts"]]
+    for key in ("opening_balance", "closing_balance", "coverage"):
+        assert [each[key] for each in report["accounts"]] == [each[key] for each in outputs.statement["accounts"]]
     debits = {(row["row"]["reference"], row["row"]["kind"], row["row"]["amount"]) for row in rows}
     kinds_and_amounts = [("outgoing", 125_075), ("outgoing", 1), ("withdrawal", 4_000)]
     expected = {(each["reference"], *fields) for each, fields in zip(outputs.payments, kinds_and_amounts, strict=True)}
@@ -33,15 +33,17 @@ def test_reports_the_end_of_the_search_for_its_account_only():
     account_ids = [bytes([number]) * 32 for number in (1, 2)]
     search_end = account_ids[1] + encode_integer(7, 8) + bytes.fromhex("0000000A") + encode_integer(9, 8)
     reader = Reader(encode_integer(0, 4) + encode_list([]) * 6 + encode_list([search_end]))
-    trace = read_trace(reader)
+    trace = read_trace(reader, 1)
     reader.check_end()
-    statements = decrypt_statements(StatementScope(account_ids, 0, 1), trace, {})
+    statements = decrypt_statements(StatementScope(account_ids, 0, 1), trace, [], {}, True)
     assert [statement.search_end for statement in statements] == [None, SearchEnd("P7-0000000A", 9)]
 
 
-def test_rejects_any_changed_or_further_byte(outputs, genesis):
-    data = outputs.get_bundle_path("statement").read_bytes()
-    for offset in random.Random(1).sample(range(len(data)), 40):
+@pytest.mark.parametrize("name", ["statement", "court-statement"])
+def test_rejects_any_changed_or_further_byte(outputs, genesis, name):
+    data = outputs.get_bundle_path(name).read_bytes()
+    # The balances and their signatures end the file.
+    for offset in [*random.Random(1).sample(range(len(data)), 40), *range(len(data) - 260, len(data), 20)]:
         with pytest.raises(VerificationError):
             verify_statement_bundle(data[:offset] + bytes([data[offset] ^ 1]) + data[offset + 1 :], genesis)
     for changed in (data[:-1], data + b"\0"):

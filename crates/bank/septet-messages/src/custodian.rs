@@ -1,7 +1,7 @@
 //! Calls from any bank's console to a custodian.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{KeyEpoch, Month, OrderId, QUORUM, Signature};
+use septet_crypto::{EscrowPoint, KeyEpoch, Month, OrderId, QUORUM, Signature};
 use septet_escrow::{CHUNK_SIZE, ChunkTargets, DecryptionShare, SealedChunk, SignedShareChunk};
 use septet_link::Protocol;
 
@@ -36,7 +36,7 @@ pub enum CustodianResponse {
     Chunk(SealedChunk),
     /// Answers [`TraceStep::StoreKeys`].
     Stored,
-    /// Answers [`TraceStep::Attest`].
+    /// Answers [`TraceStep::Attest`] and [`TraceStep::AttestBalances`].
     Attestation(Signature),
 }
 
@@ -75,6 +75,8 @@ pub enum TraceStep {
     StoreKeys(Month, Box<[SignedShareChunk; QUORUM]>),
     /// The custodian's signature of the trace that its own ledger gives.
     Attest,
+    /// The custodian's signature of the balances that these secrets of a chunk decrypt. Only a recipient bank gets it.
+    AttestBalances(TraceChunkId, Vec<EscrowPoint>),
 }
 
 /// A chunk of one group.
@@ -151,7 +153,8 @@ pub enum ShareRefusal {
     /// The step needs a [`TraceStep::StoreKeys`] for each month first.
     #[error("the custodian lacks the tracing keys")]
     TracingKeysMissing,
-    /// The shares of a [`TraceStep::StoreKeys`] are not five banks' valid shares in the current epoch.
-    #[error("the shares of the tracing keys are invalid")]
+    /// The shares of a [`TraceStep::StoreKeys`] are not five banks' valid shares in the current epoch, or a secret of a
+    /// [`TraceStep::AttestBalances`] decrypts no balance.
+    #[error("the shares or secrets of the request are invalid")]
     InvalidShares,
 }

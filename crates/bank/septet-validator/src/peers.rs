@@ -234,7 +234,9 @@ fn select_priority(request: &Request) -> Priority {
     match request {
         Request::Query(query) => match **query {
             Query::GetBlocks(_) | Query::GetSnapshotPart(_) => Priority::CatchUp,
-            Query::GetEntries(_) | Query::ListBankActions(_) => Priority::Normal,
+            Query::GetEntries(_) | Query::ListBankActions(_) | Query::FindLeafOrigins(_) | Query::GetBucket(_) => {
+                Priority::Normal
+            }
             _ => Priority::Urgent,
         },
         Request::GetBlocks { count, .. } if *count > MAX_URGENT_BLOCK_COUNT => Priority::Normal,

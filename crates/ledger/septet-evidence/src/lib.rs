@@ -35,7 +35,8 @@ pub use row::{Row, format_time, is_control_character};
 pub use sealed_bundle::{RecordKey, SealedBundle, check_sealed_bundle};
 pub use summary::{BankSummary, Summary};
 pub use tracing::{
-    AccountStatement, Balances, CollectedStatement, MAX_TRACED_OPERATIONS, MonthTracingKeys, SealedStatement,
-    SearchEnd, Statement, StatementBundle, StatementRow, StatementRowKind, TooManyOperations, Trace, TraceChunk,
-    Tracer, TracingTargets, VerifiedStatement, list_traced_months,
+    AccountStatement, BalanceChunk, BalanceProof, Balances, CollectedStatement, HoldStarts, MAX_TRACED_OPERATIONS,
+    MonthTracingKeys, SealedStatement, SearchEnd, Statement, StatementBundle, StatementRow, StatementRowKind,
+    StatementTotals, TooManyOperations, Trace, TraceChunk, Tracer, TracingTargets, VerifiedStatement,
+    list_traced_months,
 };

@@ -80,7 +80,7 @@ async fn discloses_the_payments_of_the_period_and_names_the_cheating_bank() {
     let summary = &page.accounts[0];
     assert_eq!(
         (summary.opening_balance, summary.closing_balance, &*summary.coverage),
-        (Some(9_900), Some(700), "complete")
+        (Some(9_900), Some(700), "lower bound")
     );
 
     let mut file = Vec::new();
@@ -88,6 +88,7 @@ async fn discloses_the_payments_of_the_period_and_names_the_cheating_bank() {
     let committees = &network.devnet.get_bank(HOME_BANK).committees;
     let verified = StatementBundle::from_bytes(&file).unwrap().verify(committees).unwrap();
     assert!(verified.statement.accounts[0].rows.iter().eq(page.rows.items.iter().map(|item| &item.row)));
+    assert_eq!(verified.statement.accounts[0].describe_balances(), "lower bound");
     assert!(verified.attesting_banks == page.attesting_banks && !page.attesting_banks.contains(&STOPPED_BANK));
     wait_until("the ledger names the cheating bank alone", async || {
         let banks = officer.get_order(order_id).await.unwrap().banks;

@@ -52,7 +52,8 @@ fn check_sealed(input: &[u8]) -> bool {
 /// No bundle without attestations verifies, and every trace has chunks.
 fn check_statement(input: &[u8]) -> bool {
     let Ok(bundle) = StatementBundle::from_bytes(input) else { return false };
-    assert!(bundle.to_bytes() == input && bundle.verify(&CommitteeChain::new(GENESIS.clone())).is_err());
+    assert!(bundle.to_bytes() == input || input.starts_with(b"septet-statement-v1\n"));
+    assert!(bundle.verify(&CommitteeChain::new(GENESIS.clone())).is_err());
     std::hint::black_box(bundle.trace.list_chunks());
     true
 }
@@ -69,6 +70,7 @@ fn generate_statement(rng: &mut ChaCha8Rng) -> Vec<u8> {
         trace: generate_value(rng),
         attestations: Default::default(),
         shares: generate_value(rng),
+        balances: generate_value(rng),
     };
     bundle.to_bytes()
 }

@@ -15,6 +15,7 @@ from .holds import HOLD_SIGNATURE, verify_hold_bundle
 from .operations import Sweep
 from .person_bundle import PERSON_MAGIC, PersonEvidence, verify_person_bundle
 from .receipts import verify_operation, verify_receipt
+from .statement import LIMITS as STATEMENT_LIMITS
 from .statement_bundle import STATEMENT_MAGIC, StatementEvidence, verify_statement_bundle
 
 # Applies to a genesis, committee chain, certificate, receipt or operation. A bundle is read frame by frame.
@@ -91,8 +92,10 @@ def build_evidence_report(arguments: argparse.Namespace, genesis: Genesis) -> di
             return describe_order(evidence, genesis) | {"rows": evidence.rows}
         result = verify_statement_bundle(file.read(), genesis)
     period = {"start_ms": result.scope.start_ms, "end_ms": result.scope.end_ms}
-    content = {"attesting_banks": result.attesting_banks, "accounts": result.statements}
-    return describe_order(result, genesis) | period | content
+    banks = {"attesting_banks": result.attesting_banks, "balance_attesting_banks": result.balance_attesting_banks}
+    gaps = {"traced_end_ms": result.traced_end_ms, "has_public_notes": result.has_public_notes}
+    content = {"limits": STATEMENT_LIMITS, "accounts": result.statements}
+    return describe_order(result, genesis) | period | banks | gaps | content
 
 
 def describe_order(evidence: Evidence | StatementEvidence | PersonEvidence, genesis: Genesis) -> dict[str, object]:

@@ -68,6 +68,7 @@ class Order:
     scope: StatementScope | None
     approvals: dict[int, bytes]
     person_commitment: bytes | None = None
+    court_key: bytes | None = None
 
 
 @dataclass(frozen=True)
@@ -159,12 +160,11 @@ def read_order(reader: Reader, genesis: Genesis) -> Order:
     else:
         scope, target_count, chunk_digests = None, reader.read_integer(4), reader.read_arrays(32)
     reader.read_list(Reader.read_bank)  # recipient banks
-    reader.read_option(lambda reader: reader.read_array(32))  # court key
+    court_key = reader.read_option(lambda reader: reader.read_array(32))
     order_id = compute_hash("septet/order/v1", reader.get_bytes_since(start_offset))
     approvals = read_signatures(reader)
-    return Order(
-        order_id, kind, court, case_number, document_hash, target_count, chunk_digests, scope, approvals, commitment
-    )
+    case = court, case_number, document_hash
+    return Order(order_id, kind, *case, target_count, chunk_digests, scope, approvals, commitment, court_key)
 
 
 def skip_endpoints(reader: Reader) -> None:

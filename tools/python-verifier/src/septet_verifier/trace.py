@@ -44,6 +44,7 @@ class Movement:
     counterparty: bytes | None = None
     bank: int | None = None
     amount: int = 0
+    is_uncounted: bool = False
 
 
 @dataclass(frozen=True)
@@ -63,6 +64,16 @@ class SearchEnd:
 
 
 @dataclass(frozen=True)
+class Supplement:
+    """What a trace has beyond the accounts' operations and the notes that those absorb."""
+
+    unabsorbed_notes: list[tuple[bytes, Movement]]
+    unburned_amounts: dict[bytes, int]
+    earlier_seized_accounts: list[bytes]
+    first_circuit_accounts: list[bytes]
+
+
+@dataclass(frozen=True)
 class Trace:
     group_index: int
     months: list[int]
@@ -72,6 +83,11 @@ class Trace:
     # The notes that were absorbed after the period, and then the seizures, each with its account.
     other_movements: list[tuple[bytes, Movement]]
     search_ends: dict[bytes, SearchEnd]
+    # Only a trace of release 0.4.0 has none.
+    supplement: Supplement | None
+
+    def get_unabsorbed_notes(self) -> list[tuple[bytes, Movement]]:
+        return self.supplement.unabsorbed_notes if self.supplement else []
 
     def list_states(self) -> list[State]:
         return self.initial_states + [operation.state for operation in self.operations]
@@ -89,12 +105,12 @@ class TraceChunk:
     index: int
     points: list[Point]
 
-    def compute_digest(self, group_index: int) -> bytes:
+    def encode_id(self) -> bytes:
         month = b"" if self.month is None else encode_integer(self.month, 2)
-        index = b"" if self.purpose == TRACING else encode_integer(self.index, 4)
-        labels = compute_hash(
-            "septet/trace-labels/v1", encode_integer(group_index, 4), bytes([self.purpose]), month, index
-        )
+        return bytes([self.purpose]) + month + (b"" if self.purpose == TRACING else encode_integer(self.index, 4))
+
+    def compute_digest(self, group_index: int) -> bytes:
+        labels = compute_hash("septet/trace-labels/v1", encode_integer(group_index, 4), self.encode_id())
         return compute_hash("septet/chunk-targets/v1", labels, encode_list([point.to_bytes() for point in self.points]))
 
 
@@ -146,14 +162,25 @@ def read_seizure(reader: Reader) -> tuple[bytes, Movement]:
     return account_id, Movement("seizure", *entry, counterparty=reader.read_array(32), amount=reader.read_integer(8))
 
 
-def read_trace(reader: Reader) -> Trace:
+def read_owned_notes(reader: Reader) -> list[tuple[bytes, Movement]]:
+    return reader.read_list(lambda reader: (reader.read_array(32), read_note(reader)))
+
+
+def read_supplement(reader: Reader) -> Supplement:
+    notes = read_owned_notes(reader)
+    unburned_amounts = dict(reader.read_list(lambda reader: (reader.read_array(32), reader.read_integer(8))))
+    return Supplement(notes, unburned_amounts, reader.read_arrays(32), reader.read_arrays(32))
+
+
+def read_trace(reader: Reader, version: int) -> Trace:
     group_index, months = reader.read_integer(4), reader.read_list(lambda reader: reader.read_integer(2))
     openings = dict(reader.read_list(read_opening))
     initial_states, operations = reader.read_list(read_state), reader.read_list(read_operation)
-    late_notes = reader.read_list(lambda reader: (reader.read_array(32), read_note(reader)))
-    other_movements = late_notes + reader.read_list(read_seizure)
+    other_movements = read_owned_notes(reader) + reader.read_list(read_seizure)
     search_ends = reader.read_list(lambda reader: (reader.read_array(32), SearchEnd(*read_entry_fields(reader)[1:])))
-    return Trace(group_index, months, openings, initial_states, operations, other_movements, dict(search_ends))
+    supplement = reader.read_option(read_supplement) if version > 1 else None
+    content = initial_states, operations, other_movements, dict(search_ends), supplement
+    return Trace(group_index, months, openings, *content)
 
 
 def split_points(purpose: int, month: int | None, points: list[Point]) -> Iterator[TraceChunk]:
@@ -170,5 +197,5 @@ def list_chunks(trace: Trace) -> Iterator[TraceChunk]:
     for month in sorted({state.month for state in states}):
         yield from split_points(BALANCES, month, [state.ephemeral_key for state in states if state.month == month])
     movements = [movement for operation in trace.operations for movement in operation.movements]
-    movements += [movement for _, movement in trace.other_movements]
+    movements += [movement for _, movement in trace.other_movements + trace.get_unabsorbed_notes()]
     yield from split_points(ESCROWS, None, [movement.escrow.ephemeral_key for movement in movements if movement.escrow])

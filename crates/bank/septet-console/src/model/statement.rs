@@ -62,17 +62,22 @@ impl fmt::Display for Period {
 pub struct AccountSummary {
     /// The account.
     pub account: AccountId,
-    /// What the balances count: `complete`, `active subaccounts`, `unknown` or `never used`.
+    /// What the balances are: `lower bound`, `lower bound of active subaccounts`, `lower bound before earlier seizures`
+    /// or `unknown`.
     pub coverage: String,
-    /// The balance before the period, unless it is unknown.
+    /// A lower bound of the balance before the period, unless it is unknown.
     pub opening_balance: Option<u128>,
-    /// The sum of the rows that raised the balance, without transfers between the account's own subaccounts.
+    /// The sum of the payments, deposits and seizures' proceeds that raised the balance. It is a lower bound.
     pub credit_total: u128,
-    /// The same for the rows that lowered it.
+    /// The sum of the rows of earlier funds, which raised the balance too.
+    pub earlier_funds_total: u128,
+    /// The sum of the payments, withdrawals and seizures.
     pub debit_total: u128,
-    /// The balance at the end of the period, unless it is unknown.
+    /// Whether `debit_total` is only a lower bound, because the account may have paid with a wallet of 0.3.0 or earlier.
+    pub may_lack_debits: bool,
+    /// A lower bound of the balance at the end of the period, unless it is unknown.
     pub closing_balance: Option<u128>,
-    /// The money that others paid in the period, and that the wallet absorbed after it.
+    /// The further money that arrived in the period. The balances omit it, because such a wallet may have spent it.
     pub late_credit_total: u128,
     /// The number of rows.
     pub row_count: usize,
@@ -80,21 +85,37 @@ pub struct AccountSummary {
 
 impl AccountSummary {
     pub(crate) fn new(statement: &AccountStatement) -> Self {
-        let add_amounts = |is_credit, is_booked| {
-            let rows = statement.rows.iter().filter(|row| row.counterparty != Some(statement.account));
-            let rows = rows.filter(|row| (row.kind.is_credit(), row.balance.is_some()) == (is_credit, is_booked));
-            rows.map(|row| u128::from(row.amount)).sum()
-        };
+        let totals = statement.compute_totals();
         Self {
             account: statement.account,
             coverage: statement.describe_balances().into(),
             opening_balance: statement.opening_balance,
-            credit_total: add_amounts(true, true),
-            debit_total: add_amounts(false, true),
+            credit_total: totals.credit,
+            earlier_funds_total: totals.earlier_funds,
+            debit_total: totals.debit,
+            may_lack_debits: statement.may_use_first_circuit,
             closing_balance: statement.closing_balance,
-            late_credit_total: add_amounts(true, false),
+            late_credit_total: totals.uncounted_credit,
             row_count: statement.rows.len(),
         }
+    }
+
+    /// Returns the opening balance, the received and the paid amount and the closing balance, each with what it can lack.
+    pub fn describe_amounts(&self, format_amount: impl Fn(u128) -> String) -> [String; 4] {
+        let describe_bound = |amount| format!("at least {}", format_amount(amount));
+        let [opening, closing] = [self.opening_balance, self.closing_balance]
+            .map(|balance| balance.map_or("unknown".into(), describe_bound));
+        let mut received = describe_bound(self.credit_total);
+        for (amount, label) in
+            [(self.earlier_funds_total, "of earlier funds"), (self.late_credit_total, "outside the balance")]
+        {
+            if amount > 0 {
+                received += &format!(", and {} {label}", format_amount(amount));
+            }
+        }
+        let paid =
+            if self.may_lack_debits { describe_bound(self.debit_total) } else { format_amount(self.debit_total) };
+        [opening, received, paid, closing]
     }
 }
 
@@ -114,8 +135,10 @@ pub struct StatementPage {
     pub accounts: Vec<AccountSummary>,
     /// The banks that attest that their own ledger has exactly these operations of the accounts.
     pub attesting_banks: Vec<BankId>,
-    /// Describes each account whose search for later absorptions was truncated, and what its rows can thus lack.
+    /// What this statement can lack beyond `limits`.
     pub gaps: Vec<String>,
+    /// What no statement contains.
+    pub limits: Vec<String>,
     /// The matching rows, by account.
     pub rows: Page<AccountRow>,
 }

@@ -5,13 +5,16 @@ use super::{AuthorizedOrder, ChunkWork, ShareService};
 use crate::month_shares::MonthShares;
 use lru::LruCache;
 use parking_lot::Mutex;
-use septet_crypto::{BANK_COUNT, BankId, Month, OrderId, QUORUM, Signature};
+use septet_crypto::{BANK_COUNT, BankId, Digest, EscrowPoint, Month, OrderId, QUORUM, Signature};
 use septet_escrow::{SealedChunk, SignedShareChunk};
 use septet_evidence::{
-    MAX_TRACED_OPERATIONS, MonthTracingKeys, TraceChunk, Tracer, TracingTargets, fetch_month_keys, list_traced_months,
+    BalanceChunk, HoldStarts, MAX_TRACED_OPERATIONS, MonthTracingKeys, TraceChunk, Tracer, TracingTargets,
+    fetch_month_keys, list_traced_months,
 };
 use septet_link::{Environment, run_blocking};
-use septet_messages::custodian::{CustodianResponse, ShareRefusal, TraceChunkId, TraceRequest, TraceStep};
+use septet_messages::custodian::{
+    CustodianResponse, ShareRecipient, ShareRefusal, TraceChunkId, TraceRequest, TraceStep,
+};
 use septet_messages::validator::ValidatorClient;
 use std::{collections::BTreeMap, num::NonZeroUsize, sync::Arc};
 use tokio::sync::{OnceCell, Semaphore};
@@ -20,8 +23,9 @@ const GROUPS_PER_CALLER: NonZeroUsize = NonZeroUsize::new(64).unwrap();
 /// Most lookups, verifications of tracing keys and traces that run for one calling bank at once.
 const TASKS_PER_CALLER: usize = 4;
 
-/// The order, the group's index, and the number of traced months, which a late monthly key can raise.
-type GroupKey = (OrderId, u32, usize);
+/// The order, the group's index, the number of traced months, which a late monthly key can raise, and the number of
+/// accounts that are still held.
+type GroupKey = (OrderId, u32, usize, usize);
 
 /// Each calling bank has its own cache and permits, so none can evict or delay the work of another.
 pub(super) struct GroupCache {
@@ -33,8 +37,16 @@ pub(super) struct GroupCache {
 struct Group {
     targets: OnceCell<TracingTargets>,
     keys: Mutex<BTreeMap<Month, MonthTracingKeys>>,
-    /// The attestation of the trace, and its chunks.
-    result: OnceCell<(Signature, Vec<TraceChunk>)>,
+    result: OnceCell<Arc<TraceResult>>,
+}
+
+struct TraceResult {
+    digest: Digest,
+    attestation: Signature,
+    chunks: Vec<TraceChunk>,
+    /// What checks the balances. It is empty unless this bank is a recipient of the statement.
+    balance_chunks: Vec<BalanceChunk>,
+    keys: BTreeMap<Month, MonthTracingKeys>,
 }
 
 impl GroupCache {
@@ -59,6 +71,7 @@ struct Call<'a, E> {
     caller: BankId,
     authorized: &'a AuthorizedOrder,
     month_shares: &'a MonthShares,
+    hold_starts: HoldStarts,
     group: &'a Group,
 }
 
@@ -81,27 +94,39 @@ impl<E: Environment> ShareService<E> {
         let month_shares = self.month_shares.lock().clone().ok_or(ShareRefusal::EpochUnavailable)?;
         self.get_escrow_share(request.epoch)?;
         let months = list_traced_months(&authorized.order, &month_shares.certified.month_keys.schedule);
-        let group = self.groups.obtain_group(caller, (request.order_id, request.group_index, months.len()));
-        let call = Call { service: &self, caller, authorized: &authorized, month_shares: &month_shares, group: &group };
+        let hold_starts = {
+            let _lookup_guard = self.lookup_locks[caller.to_index()].lock().await;
+            self.create_tracer(&authorized).find_hold_starts(request.group_index).await.map_err(refuse_for_ledger)?
+        };
+        let key = (request.order_id, request.group_index, months.len(), hold_starts.len());
+        let (group, month_shares) = (&self.groups.obtain_group(caller, key), &month_shares);
+        let call = Call { service: &self, caller, authorized: &authorized, month_shares, hold_starts, group };
         let targets = call.obtain_targets(request.group_index, months).await?;
         match request.step {
             TraceStep::GetShares(id) => call.serve_shares(targets, id, &request).await.map(CustodianResponse::Chunk),
             TraceStep::StoreKeys(month, shares) => {
                 call.store_keys(targets, month, shares).await.map(|()| CustodianResponse::Stored)
             }
-            TraceStep::Attest => Ok(CustodianResponse::Attestation(call.obtain_result(targets).await?.0)),
+            TraceStep::Attest => Ok(CustodianResponse::Attestation(call.obtain_result(targets).await?.attestation)),
+            TraceStep::AttestBalances(id, secrets) => {
+                call.attest_balances(targets, id, secrets).await.map(CustodianResponse::Attestation)
+            }
+        }
+    }
+
+    fn create_tracer<'a>(&'a self, authorized: &'a AuthorizedOrder) -> Tracer<'a, E, ValidatorClient> {
+        Tracer {
+            context: &self.context,
+            ledger: &self.validator,
+            order: &authorized.order,
+            max_later_operations: MAX_TRACED_OPERATIONS,
         }
     }
 }
 
 impl<E: Environment> Call<'_, E> {
     fn get_tracer(&self) -> Tracer<'_, E, ValidatorClient> {
-        Tracer {
-            context: &self.service.context,
-            ledger: &self.service.validator,
-            order: &self.authorized.order,
-            max_later_operations: MAX_TRACED_OPERATIONS,
-        }
+        self.service.create_tracer(self.authorized)
     }
 
     async fn run_with_permit<T>(&self, work: impl Future<Output = T>) -> T {
@@ -157,21 +182,47 @@ impl<E: Environment> Call<'_, E> {
         targets.has_months(&months).then_some(()).ok_or(ShareRefusal::EpochUnavailable)
     }
 
-    async fn obtain_result(&self, targets: &TracingTargets) -> Result<&(Signature, Vec<TraceChunk>), ShareRefusal> {
+    async fn obtain_result(&self, targets: &TracingTargets) -> Result<&Arc<TraceResult>, ShareRefusal> {
         let trace_accounts = async {
             let keys = self.group.keys.lock().clone();
             if !targets.list_months().eq(keys.keys().copied()) {
                 return Err(ShareRefusal::TracingKeysMissing);
             }
             self.check_months(targets).await?;
-            let trace = self.get_tracer().trace_accounts(targets.clone(), &keys).await.map_err(refuse_for_ledger)?;
+            let (tracer, ShareService { context, settings, .. }) = (self.get_tracer(), &**self.service);
+            let trace =
+                tracer.trace_accounts(targets.clone(), &keys, &self.hold_starts).await.map_err(refuse_for_ledger)?;
             self.group.keys.lock().clear();
-            let (order_id, signing_key) = (self.authorized.order.get_id(), self.service.settings.signing_key.clone());
-            let attest_trace =
-                move || (signing_key.sign(&trace.compute_attestation_digest(order_id)), trace.list_chunks());
-            Ok(run_blocking(&self.service.context, attest_trace).await)
+            let (order, signing_key) = (&self.authorized.order, settings.signing_key.clone());
+            let is_recipient = order.get_statement_scope().is_some()
+                && self.service.find_recipient_key(order, settings.bank, ShareRecipient::CallingBank).is_ok();
+            let order_id = order.get_id();
+            let attest_trace = move || {
+                let (digest, chunks) = (trace.compute_attestation_digest(order_id), trace.list_chunks());
+                let (balance_chunks, keys) =
+                    if is_recipient { (trace.list_balance_chunks(), keys) } else { Default::default() };
+                Arc::new(TraceResult { digest, attestation: signing_key.sign(&digest), chunks, balance_chunks, keys })
+            };
+            Ok(run_blocking(context, attest_trace).await)
         };
         self.obtain_value(&self.group.result, trace_accounts).await
+    }
+
+    async fn attest_balances(
+        &self,
+        targets: &TracingTargets,
+        id: TraceChunkId,
+        secrets: Vec<EscrowPoint>,
+    ) -> Result<Signature, ShareRefusal> {
+        let (result, signing_key) =
+            (self.obtain_result(targets).await?.clone(), self.service.settings.signing_key.clone());
+        let sign_balances = move || {
+            let chunk =
+                result.balance_chunks.iter().find(|chunk| chunk.id == id).ok_or(ShareRefusal::TargetsNotInOrder)?;
+            let balances = chunk.decrypt_balances(&result.keys, &secrets).map_err(|_| ShareRefusal::InvalidShares)?;
+            Ok(signing_key.sign(&chunk.compute_attestation_digest(result.digest, &balances)))
+        };
+        self.run_with_permit(async { run_blocking(&self.service.context, sign_balances).await }).await
     }
 
     async fn serve_shares(
@@ -185,7 +236,7 @@ impl<E: Environment> Call<'_, E> {
             // A court's relay gets these shares, because it must pass the tracing keys to the custodians.
             TraceChunkId::Tracing(month) => (targets.find_chunk(month), service.find_bank_key(order, self.caller)),
             TraceChunkId::Balances(..) | TraceChunkId::Escrows(_) => {
-                let chunk = self.obtain_result(targets).await?.1.iter().find(|chunk| chunk.id == id).cloned();
+                let chunk = self.obtain_result(targets).await?.chunks.iter().find(|chunk| chunk.id == id).cloned();
                 (chunk, service.find_recipient_key(order, self.caller, request.recipient))
             }
         };

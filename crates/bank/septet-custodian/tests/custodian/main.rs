@@ -9,3 +9,4 @@ mod mock_ledger;
 mod month_keys;
 mod network;
 mod statements;
+mod unabsorbed_money;

@@ -5,9 +5,9 @@ use crate::network::*;
 use parking_lot::Mutex;
 use rand::RngExt;
 use septet_crypto::{AccountId, Amount, BankId, Digest, EscrowPoint, KeyEpoch, Month, OrderId, QUORUM, decode, encode};
-use septet_escrow::{BadShareEvidence, ResultSecretKey};
+use septet_escrow::{BadShareEvidence, ResultSecretKey, SignedShareChunk};
 use septet_evidence::{
-    CollectedStatement, SealedStatement, SearchEnd, StatementBundle, StatementRowKind as Kind, Tracer,
+    BalanceProof, CollectedStatement, SealedStatement, SearchEnd, StatementBundle, StatementRowKind as Kind, Tracer,
     VerifiedStatement,
 };
 use septet_ledger::{
@@ -20,10 +20,10 @@ use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-const DAY_MS: u64 = 86_400_000;
+pub const DAY_MS: u64 = 86_400_000;
 
 /// Moves block time to `time_ms`, and then waits for the due keys up to the next month, unless dealings are held.
-async fn advance_time(network: &Network, time_ms: u64) {
+pub async fn advance_time(network: &Network, time_ms: u64) {
     let get_time_ms = || network.ledger.get_state().checkpoint.time_ms;
     network.ledger.execute_block_after(time_ms - get_time_ms(), Vec::new());
     let has_due_keys = || {
@@ -35,29 +35,59 @@ async fn advance_time(network: &Network, time_ms: u64) {
     network.ledger.execute_block(Vec::new());
 }
 
-async fn start_model(network: &Network, account_count: usize, seed: u64) -> Model {
+pub async fn start_model(network: &Network, account_count: usize, seed: u64) -> Model {
     network.restart_custodians(1..=7).await;
     network.wait_for_epoch(0).await;
+    network.wait_for_shares(1..=7, 0).await;
+    network.ledger.commit_resolution(ResolutionAction::RetireCircuit { circuit_version: 1 });
     let mut model = Model::new(network.ledger.clone(), account_count, seed);
     (0..account_count).for_each(|index| _ = model.commit_deposit(index, 1_000_000));
     model
 }
 
-fn commit_action(network: &Network, action: OrderAction) -> (OrderId, Sequence) {
+pub fn commit_action(network: &Network, action: OrderAction) -> (OrderId, Sequence) {
     let order = network.ledger.build_action_order(action);
     let operation = Operation::Order(network.ledger.approve_content(order.clone(), QUORUM));
     (order.compute_id(), network.ledger.commit_operations(&[operation])[0].sequence)
 }
 
-fn create_scope(accounts: &[AccountId], start_ms: u64, end_ms: u64) -> StatementScope {
+pub fn create_scope(accounts: &[AccountId], start_ms: u64, end_ms: u64) -> StatementScope {
     StatementScope { accounts: accounts.iter().copied().collect(), start_ms, end_ms, recipients: get_bank_recipients() }
 }
 
-async fn collect_statement(network: &Network, order_id: OrderId) -> (CollectedStatement, Vec<BadShareEvidence>) {
+pub async fn collect_statement(network: &Network, order_id: OrderId) -> (CollectedStatement, Vec<BadShareEvidence>) {
     let evidence = Mutex::new(Vec::new());
     let collector = network.create_collector(1);
     let collected = collector.collect_statement(&network.context, order_id, |item| evidence.lock().push(item)).await;
     (collected.unwrap(), evidence.into_inner())
+}
+
+/// Returns the deposits of `account` that were unabsorbed at the entry `end`.
+fn add_unabsorbed_deposits(model: &Model, account: AccountId, end: Sequence) -> u64 {
+    let deposits = model.transfers.iter().filter(|transfer| {
+        (transfer.sender, transfer.recipient) == (None, account)
+            && transfer.entry.sequence < end
+            && transfer.absorption.is_none_or(|index| model.operations[index].entry.sequence > end)
+    });
+    deposits.map(|transfer| transfer.amount).sum()
+}
+
+/// Fetches the shares of the tracing keys of `month`, as the console of bank 1 can.
+pub async fn fetch_tracing_shares(
+    network: &Network,
+    order_id: OrderId,
+    month: Month,
+) -> Box<[SignedShareChunk; QUORUM]> {
+    let (result_key, mut shares) = (network.ledger.banks[0].secrets.read_result_key().unwrap(), Vec::new());
+    for bank in [1, 2, 3, 5, 6] {
+        let (recipient, step) = (ShareRecipient::CallingBank, TraceStep::GetShares(TraceChunkId::Tracing(month)));
+        let request =
+            CustodianRequest::Trace(TraceRequest { order_id, recipient, epoch: KeyEpoch(0), group_index: 0, step });
+        shares.push(
+            result_key.open_chunk(&network.call_custodian(1, bank, request).await.into_chunk().unwrap()).unwrap(),
+        );
+    }
+    shares.try_into().unwrap()
 }
 
 /// Verifies `bundle`, and checks its rows, its balances and every point that it decrypts against `model`.
@@ -75,36 +105,51 @@ fn verify_against_model(model: &Model, bundle: &StatementBundle) -> VerifiedStat
     assert!(verified.statement.accounts.iter().map(|statement| &statement.account).eq(&scope.accounts));
     for statement in &verified.statement.accounts {
         let (account, mut expected) = (statement.account, BTreeSet::new());
-        for transfer in model.transfers.iter().filter(|transfer| is_in_period(&transfer.entry)) {
+        // This is what the statement can know of the notes that were unabsorbed at the period's end.
+        let mut note_total = 0;
+        for transfer in model.transfers.iter().filter(|transfer| is_before_end(&transfer.entry)) {
             let (reference, sender) = (transfer.entry.to_reference(), transfer.sender.map(|(sender, _)| sender));
-            if sender == Some(account) {
-                expected.insert((reference, Kind::Outgoing as u8, Some(transfer.recipient), transfer.amount, true));
+            let absorption = transfer.absorption.map(|index| &model.operations[index]);
+            let is_known = if is_in_period(&transfer.entry) {
+                absorption.is_some_and(is_traced) || sender.is_none_or(|sender| scope.accounts.contains(&sender))
+            } else {
+                let is_traced =
+                    statement.has_all_subaccounts || transfer.entry.time_ms >= scope.compute_traced_times().start;
+                sender.is_none() && is_traced && !months.is_empty()
+            };
+            let is_credit = is_known && transfer.recipient == account;
+            if is_credit && absorption.is_none_or(|operation| !is_before_end(&operation.entry)) {
+                note_total += u128::from(transfer.amount);
             }
-            let absorption =
-                transfer.absorption.map(|index| &model.operations[index]).filter(|operation| is_traced(operation));
-            if let Some(absorption) = absorption.filter(|_| transfer.recipient == account) {
-                let kind = if sender.is_some() { Kind::Incoming } else { Kind::Deposit };
-                expected.insert((reference, kind as u8, sender, transfer.amount, is_in_period(&absorption.entry)));
-                allowed_escrows.extend(transfer.sender.map(|(_, ephemeral_key)| ephemeral_key));
-            }
+            let (kind, counterparty) = match sender {
+                _ if !is_in_period(&transfer.entry) => continue,
+                Some(sender) if sender == account && is_credit => (Kind::OwnTransfer, Some(account)),
+                Some(sender) if sender == account => (Kind::Outgoing, Some(transfer.recipient)),
+                _ if !is_credit => continue,
+                Some(_) => (Kind::Incoming, sender),
+                None => (Kind::Deposit, None),
+            };
+            expected.insert((reference, kind as u8, counterparty, transfer.amount));
+            allowed_escrows.extend(transfer.sender.map(|(_, ephemeral_key)| ephemeral_key));
         }
         for operation in
             model.operations.iter().filter(|operation| operation.account == account && is_in_period(&operation.entry))
         {
-            let withdrawal = (operation.entry.to_reference(), Kind::Withdrawal as u8, None, operation.withdrawal, true);
+            let withdrawal = (operation.entry.to_reference(), Kind::Withdrawal as u8, None, operation.withdrawal);
             expected.extend((operation.withdrawal > 0).then_some(withdrawal));
             allowed_escrows.insert(operation.ephemeral_key);
             allowed_balances.insert(operation.ephemeral_key);
         }
-        let rows = statement.rows.iter().filter(|row| row.kind != Kind::EarlierFunds);
+        assert!(statement.rows.is_sorted_by_key(|row| row.reference));
         let mut actual = Vec::from_iter(
-            rows.map(|row| (row.reference, row.kind as u8, row.counterparty, row.amount.0, row.balance.is_some())),
+            statement.rows.iter().map(|row| (row.reference, row.kind as u8, row.counterparty, row.amount.0)),
         );
         actual.sort();
         assert_eq!(actual, Vec::from_iter(expected));
 
-        let add_balances =
-            |operations: &[&AccountOperation]| operations.iter().map(|operation| u128::from(operation.balance)).sum();
+        let add_balances = |operations: &[&AccountOperation]| {
+            note_total + operations.iter().map(|operation| u128::from(operation.balance)).sum::<u128>()
+        };
         let initial = model.list_last_operations(account, |operation| {
             is_traced(operation) && operation.entry.time_ms < scope.start_ms
         });
@@ -115,14 +160,20 @@ fn verify_against_model(model: &Model, bundle: &StatementBundle) -> VerifiedStat
             statement.closing_balance,
             (statement.has_all_subaccounts || !last.is_empty()).then(|| add_balances(&last))
         );
+        let totals = statement.compute_totals();
+        assert_eq!(
+            statement.opening_balance.map(|balance| balance + totals.credit - totals.debit),
+            statement.closing_balance
+        );
         if statement.has_all_subaccounts {
-            let is_earlier = |operation: &AccountOperation| {
-                operation.entry.time_ms < scope.start_ms && is_before_end(&operation.entry)
-            };
-            assert_eq!(statement.opening_balance, Some(add_balances(&model.list_last_operations(account, is_earlier))));
             let all = model.list_last_operations(account, |operation| is_before_end(&operation.entry));
             assert_eq!(statement.closing_balance, Some(add_balances(&all)));
         }
+    }
+    let ledger_id = model.ledger.genesis.get_ledger_id();
+    for header in bundle.shares.iter().flatten().map(|signed| signed.chunk.header) {
+        let is_harmless = header.ledger_id == ledger_id || verified.cheating_banks.contains(&header.bank);
+        assert!(is_harmless, "the bundle has bank {}'s valid share of a monthly key", header.bank);
     }
     for chunk in bundle.trace.list_chunks() {
         let allowed = if chunk.id.get_month().is_some() { &allowed_balances } else { &allowed_escrows };
@@ -195,12 +246,11 @@ fn agrees_with_the_model_over_months_with_a_late_key() {
             );
             for statement in &verified.statement.accounts {
                 kinds.insert(statement.describe_balances());
-                kinds.extend(
-                    statement.rows.iter().map(|row| if row.balance.is_some() { row.kind.get_label() } else { "late" }),
-                );
+                kinds.extend(statement.rows.iter().map(|row| row.kind.get_label()));
             }
         }
-        let expected = "Deposit, Earlier funds, Incoming payment, Outgoing payment, Withdrawal, active subaccounts, complete, late, never used, unknown";
+        let expected = "Deposit, Incoming payment, Outgoing payment, Transfer within the account, Withdrawal, lower bound, \
+                        lower bound of active subaccounts, unknown";
         assert_eq!(Vec::from_iter(kinds).join(", "), expected);
 
         // Bank 7 is no recipient of the statements, but every bank may read balances.
@@ -211,7 +261,8 @@ fn agrees_with_the_model_over_months_with_a_late_key() {
             .unwrap();
         let add_balances = |account| {
             let operations = model.list_last_operations(account, |operation| operation.entry.sequence < sequence);
-            (account, Amount(operations.iter().map(|operation| operation.balance).sum()))
+            let deposit_total = add_unabsorbed_deposits(&model, account, sequence);
+            (account, Amount(deposit_total + operations.iter().map(|operation| operation.balance).sum::<u64>()))
         };
         assert_eq!((balances.sequence, balances.sums), (sequence, accounts.map(add_balances).into()));
     });
@@ -240,10 +291,10 @@ fn traces_the_first_operation_that_a_truncated_search_has_not_read() {
             let tracer =
                 Tracer { context: &network.context, ledger: &collector.ledger, order: &order, max_later_operations };
             let targets = tracer.find_targets(0, vec![Month(0)]).await.unwrap().unwrap();
-            let shares = bundle.shares[0].clone().try_into().unwrap();
+            let shares = fetch_tracing_shares(network, order_id, Month(0)).await;
             let secrets = targets.find_chunk(Month(0)).unwrap().recover_secrets(&order, &bundle.keys, &shares).unwrap();
             let keys = [(Month(0), targets.derive_keys(Month(0), &secrets))].into();
-            let trace = tracer.trace_accounts(targets, &keys).await.unwrap();
+            let trace = tracer.trace_accounts(targets, &keys, &Default::default()).await.unwrap();
             let expected = expected_index.map(|index: usize| {
                 let entry = model.operations[index].entry;
                 (model.account_ids[0], SearchEnd { reference: entry.to_reference(), time_ms: entry.time_ms })
@@ -277,7 +328,8 @@ fn names_the_cheating_bank_while_another_is_down_and_serves_a_court() {
             (network.ledger.get_committees(), SealedStatement::from_bytes(&sealed.to_bytes()).unwrap());
         let relay_key = network.ledger.banks[6].secrets.read_result_key().unwrap();
         assert!(sealed.open(committees, &relay_key).is_err());
-        for bundle in [&collected.bundle, &sealed.open(committees, &court_key).unwrap().0] {
+        let (opened, _) = sealed.open(committees, &court_key).unwrap();
+        for bundle in [&collected.bundle, &opened] {
             let verified = verify_against_model(&model, bundle);
             assert_eq!((verified.statement.count_rows() > 20, verified.cheating_banks), (true, [get_bank(5)].into()));
             assert!(!verified.attesting_banks.contains(&get_bank(2)));
@@ -286,10 +338,11 @@ fn names_the_cheating_bank_while_another_is_down_and_serves_a_court() {
         // An honest bank's shares of a monthly key are no evidence, and the bad ones are.
         let [evidence] = evidence.try_into().unwrap();
         assert_ne!(evidence.get_header().ledger_id, network.ledger.genesis.get_ledger_id());
-        let is_same_chunk = |signed: &&septet_escrow::SignedShareChunk| {
-            signed.chunk.header.chunk_digest == evidence.get_header().chunk_digest
-        };
-        let signed_chunk = collected.bundle.shares.iter().flatten().find(is_same_chunk).unwrap().clone();
+        let (recipient, step) = (ShareRecipient::CallingBank, TraceStep::GetShares(TraceChunkId::Tracing(Month(0))));
+        let request = TraceRequest { order_id, recipient, epoch: KeyEpoch(0), group_index: 0, step };
+        let sealed = network.call_custodian(1, 1, CustodianRequest::Trace(request)).await.into_chunk().unwrap();
+        let signed_chunk = network.ledger.banks[0].secrets.read_result_key().unwrap().open_chunk(&sealed).unwrap();
+        assert_eq!(signed_chunk.chunk.header.chunk_digest, evidence.get_header().chunk_digest);
         let submit_blame = |accuser, evidence: BadShareEvidence| {
             network
                 .ledger
@@ -317,9 +370,28 @@ fn names_the_cheating_bank_while_another_is_down_and_serves_a_court() {
         };
         assert_eq!(verify_with(&change_trace), "the attestation of bank 1 is invalid");
         assert!(
-            verify_with(&|bundle| _ = bundle.shares[1].remove(0)).ends_with("4 banks sent valid shares, expected 5")
+            verify_with(&|bundle| _ = bundle.shares[2].remove(0)).ends_with("4 banks sent valid shares, expected 5")
         );
         assert!(verify_with(&|bundle| bundle.shares.swap(1, 2)).contains("is for another ledger, order"));
+
+        // Bank 2 is a recipient, so only two banks attest the balances. The court has decrypted its own.
+        let verified = collected.bundle.verify(committees).unwrap();
+        assert_eq!(verified.balance_attesting_banks, Some([1, 3].map(get_bank).into()));
+        assert!(verified.statement.accounts.iter().all(|account| account.describe_balances() == "unconfirmed"));
+        let change_balance = |bundle: &mut StatementBundle| {
+            let (BalanceProof::Banks(balances, _) | BalanceProof::Court(balances, _)) = &mut bundle.balances else {
+                panic!()
+            };
+            balances[0][0].0 += 1;
+        };
+        assert_eq!(verify_with(&change_balance), "bank 1's attestation of the balances is invalid");
+        assert_eq!(
+            verify_with(&|bundle| {
+                *bundle = opened.clone();
+                change_balance(bundle)
+            }),
+            "the court's signature of the balances is invalid"
+        );
     });
 }
 
@@ -329,11 +401,9 @@ fn releases_only_what_the_custodian_has_traced_for_a_committed_order() {
         let mut model = start_model(network, 2, 3).await;
         (0..2).for_each(|_| model.commit_random_steps(2, 10));
         advance_time(network, 100 * DAY_MS).await;
-        network.wait_for_shares(1..=7, 0).await;
         let [own_action, other_action] =
             [0, 1].map(|index| OrderAction::Statement(create_scope(&model.account_ids[index..=index], 0, DAY_MS)));
         let (other_id, _) = commit_action(network, other_action);
-        let (other, _) = collect_statement(network, other_id).await;
         let order = network.ledger.build_action_order(own_action);
         let create_request = |step| TraceRequest {
             order_id: order.compute_id(),
@@ -360,7 +430,7 @@ fn releases_only_what_the_custodian_has_traced_for_a_committed_order() {
         )
         .await;
         assert_refusal(1, TraceRequest { group_index: 1, ..key_request }, ShareRefusal::TargetsNotInOrder).await;
-        let other_shares = other.bundle.shares[0].clone().try_into().unwrap();
+        let other_shares = fetch_tracing_shares(network, other_id, Month(0)).await;
         for (step, refusal) in [
             (TraceStep::GetShares(TraceChunkId::Tracing(Month(3))), ShareRefusal::TargetsNotInOrder),
             (TraceStep::StoreKeys(Month(0), other_shares), ShareRefusal::InvalidShares),
@@ -388,22 +458,27 @@ fn releases_only_what_the_custodian_has_traced_for_a_committed_order() {
         )
         .await;
 
+        // Bank 4 is no recipient, so it checks no balance. Bank 3 signs only what the secrets decrypt.
+        let chunk = collected.bundle.trace.list_chunks().remove(0);
+        let request = create_request(TraceStep::AttestBalances(chunk.id, chunk.targets.get_points().to_vec()));
+        assert_refusal(1, request.clone(), ShareRefusal::TargetsNotInOrder).await;
+        let response = network.call_custodian(1, 3, CustodianRequest::Trace(request)).await;
+        assert_eq!(response, CustodianResponse::Refusal(ShareRefusal::InvalidShares));
+
         // The balance order has two groups, and its collection starts during a resharing.
         *network.faults.edit_answer.write() = None;
         let accounts = BTreeSet::from_iter(
             (0..MAX_STATEMENT_ACCOUNTS as u64).map(|number| AccountId(number.into())).chain(model.account_ids.clone()),
         );
-        let (order_id, _) = commit_action(network, OrderAction::Balances { accounts: accounts.clone() });
+        let (order_id, sequence) = commit_action(network, OrderAction::Balances { accounts: accounts.clone() });
         network.stop_custodians(5..=7).await;
         network.ledger.commit_resolution(ResolutionAction::Reshare);
         let collector = network.create_collector(1);
         let collect = collector.collect_balances(&network.context, order_id, &accounts, drop);
         let (balances, ()) = tokio::join!(collect, network.restart_custodians(5..=7));
         let expected = accounts.iter().map(|&account| {
-            (
-                account,
-                Amount(model.list_last_operations(account, |_| true).iter().map(|operation| operation.balance).sum()),
-            )
+            let balances = model.list_last_operations(account, |_| true).into_iter().map(|operation| operation.balance);
+            (account, Amount(balances.sum::<u64>() + add_unabsorbed_deposits(&model, account, sequence)))
         });
         assert_eq!(balances.unwrap().sums, expected.collect());
         network.wait_for_epoch(1).await;
@@ -416,7 +491,6 @@ fn attests_no_trace_under_a_key_state_that_lacks_a_month_of_the_order() {
     run_test(async |network| {
         let mut model = start_model(network, 1, 7).await;
         model.commit_step(&network.ledger.get_state(), Step { notes: vec![0], ..Step::default() });
-        network.wait_for_shares(1..=7, 0).await;
         // The custodian of bank 4 notices no further change of the key state.
         *network.faults.edit_answer.write() = Some(Box::new(|bank, query, answer| {
             if bank == get_bank(4) && matches!(query, Query::GetStatus(_)) {
@@ -436,8 +510,8 @@ fn attests_no_trace_under_a_key_state_that_lacks_a_month_of_the_order() {
         };
         let order = bundle.verify(model.ledger.get_committees()).unwrap().order;
         let months = septet_evidence::list_traced_months(&order, &bundle.keys.month_keys.schedule);
-        for (month, shares) in months.into_iter().zip(&bundle.shares) {
-            call_custodian(TraceStep::StoreKeys(month, shares.clone().try_into().unwrap())).await;
+        for month in months {
+            call_custodian(TraceStep::StoreKeys(month, fetch_tracing_shares(network, order_id, month).await)).await;
         }
         assert_eq!(call_custodian(TraceStep::Attest).await, CustodianResponse::Refusal(ShareRefusal::EpochUnavailable));
     });
@@ -463,7 +537,6 @@ fn releases_no_share_for_a_hold() {
     run_test(async |network| {
         let mut model = start_model(network, 1, 9).await;
         model.commit_step(&network.ledger.get_state(), Step { notes: vec![0], ..Step::default() });
-        network.wait_for_shares(1..=7, 0).await;
         let rows = vec![septet_fixtures::create_hold_row(model.account_ids[0], 500)];
         let (order_id, _) = commit_action(network, OrderAction::Hold { is_urgent: true, rows });
         let (recipient, step) = (ShareRecipient::CallingBank, TraceStep::GetShares(TraceChunkId::Tracing(Month(0))));
@@ -510,12 +583,12 @@ fn shows_a_seizure_on_both_sides_and_opens_balances_at_their_order() {
         };
         let expected = [
             (Kind::Deposit, None, 1_000_000, Some(1_000_000)),
-            (Kind::Burn, None, 200, Some(999_800)),
-            (Kind::Seizure, Some(court), 300, None),
+            (Kind::Seizure, Some(court), 300, Some(999_700)),
+            (Kind::Burn, None, 200, Some(999_700)),
         ];
         assert_eq!(
             (list_rows(debtor), list_rows(court)),
-            (expected.into(), vec![(Kind::SeizureProceeds, None, 300, Some(300))])
+            (expected.into(), vec![expected[0], (Kind::SeizureProceeds, None, 300, Some(1_000_300))])
         );
     });
 }
@@ -531,7 +604,6 @@ fn measure_30_accounts_over_24_months() {
         }
         network.stop_custodians([2]).await;
         network.restart_custodian_with(5, |chunk| chunk.shares[0][0] ^= 1).await;
-        network.wait_for_shares([5], 0).await;
         println!("{} archived segments", network.ledger.archive_history(Duration::from_millis(20), 4 << 20));
         let start = Instant::now();
         let (order_id, _) =
@@ -562,12 +634,12 @@ fn measure_2700_balances_over_24_months() {
         }
         network.stop_custodians([2]).await;
         let (start, accounts) = (Instant::now(), BTreeSet::from_iter(model.account_ids.clone()));
-        let (order_id, _) = commit_action(network, OrderAction::Balances { accounts: accounts.clone() });
+        let (order_id, sequence) = commit_action(network, OrderAction::Balances { accounts: accounts.clone() });
         let balances = network.create_collector(1).collect_balances(&network.context, order_id, &accounts, drop).await;
         println!("{} balances: {:?}", accounts.len(), start.elapsed());
         for (account, sum) in balances.unwrap().sums {
             assert_eq!(
-                sum.0,
+                sum.0 - add_unabsorbed_deposits(&model, account, sequence),
                 model.list_last_operations(account, |_| true).iter().map(|last| last.balance).sum::<u64>()
             );
         }

@@ -42,6 +42,7 @@ impl Answer for FindLeafOrigins {
 
 impl Answer for CountEntriesBefore {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<u64> {
+        require_certified(self.0 <= view.state.checkpoint.time_ms)?;
         let (mut low, mut high) = (0, view.state.checkpoint.entry_count);
         while low < high {
             let middle = low.midpoint(high);

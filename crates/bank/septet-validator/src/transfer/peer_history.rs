@@ -5,10 +5,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use septet_ledger::{
     Sequence,
-    view::{
-        CommittedOperation, GetEntries, ListBankActions, ProvenEntries, Query, QueryResult, RESULT_SIZE_TARGET,
-        TypedQuery as _,
-    },
+    view::{CommittedOperation, GetEntries, ProvenEntries, Query, QueryResult, RESULT_SIZE_TARGET, TypedQuery},
 };
 use septet_link::{Environment, run_blocking};
 use septet_messages::validator::{Request, Response};
@@ -22,7 +19,7 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// The largest query then makes one request to each of six peers.
 const ENTRIES_PER_REQUEST: usize = 3_000;
 
-/// Returns the answer to `query` if it needs only single entries or a bank's actions, and peers prove those.
+/// Returns the answer to `query` if peers prove the single entries that it needs, or three give the same answer.
 ///
 /// The peers learn which entries `query` reads.
 pub(crate) async fn answer_from_peers<E: Environment>(
@@ -33,10 +30,12 @@ pub(crate) async fn answer_from_peers<E: Environment>(
 ) -> Option<QueryResult> {
     match query {
         Query::GetEntries(query) => fetch_entries(context, services, query).await.map(GetEntries::wrap_output),
-        // No path proves that a list is complete.
-        Query::ListBankActions(query) => {
-            fetch_equal_parts(&services.peers, query).await.map(ListBankActions::wrap_output)
-        }
+        // No path proves that a list is complete, or where a note is.
+        Query::ListBankActions(query) => fetch_equal_result(services, query).await,
+        Query::CountEntriesBefore(query) => fetch_equal_result(services, query).await,
+        Query::GetFirstNotePosition(query) => fetch_equal_result(services, query).await,
+        Query::FindLeafOrigins(query) => fetch_equal_result(services, query).await,
+        Query::GetBucket(query) => fetch_equal_result(services, query).await,
         query => {
             let (sequences, reader, query) =
                 run_blocking(context, move || (reader.list_required_entries(&query), reader, query)).await;
@@ -49,6 +48,13 @@ pub(crate) async fn answer_from_peers<E: Environment>(
             run_blocking(context, move || reader.answer_with_entries(query, entries)).await.ok()
         }
     }
+}
+
+async fn fetch_equal_result<E: Environment, Q: TypedQuery<Output: PartialEq> + Clone>(
+    services: &Services<E>,
+    query: Q,
+) -> Option<QueryResult> {
+    fetch_equal_parts(&services.peers, query).await.map(Q::wrap_output)
 }
 
 async fn fetch_operations<E: Environment>(

@@ -1,7 +1,10 @@
 //! The files in which a court receives a statement, and their offline verification.
+//!
+//! A tracing key finds all operations of its month, also those outside the period, and a balance cannot be decrypted
+//! without it. An evidence bundle therefore has no such key, and instead the signatures of those who have decrypted the balances.
 
 use super::Statement;
-use super::trace::{Secrets, Trace, TraceChunk};
+use super::trace::{Secrets, Trace, TraceChunk, TraceV1};
 use crate::bundle::extend_committees;
 use crate::chunk::combine_quorum;
 use crate::frame::decode_file;
@@ -10,10 +13,11 @@ use crate::{Summary, VerifiedOrder};
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rayon::prelude::*;
-use septet_crypto::{BANK_COUNT, BankId, Digest, QUORUM, Signature, encode};
-use septet_escrow::{ChunkError, ResultSecretKey, SealedChunk, SealedRecord, SignedShareChunk};
+use septet_crypto::{Amount, BANK_COUNT, BankId, Digest, MAX_FAULTY_BANKS, QUORUM, Signature, encode, hash_value};
+use septet_escrow::{ChunkError, ResultSecretKey, ResultSignature, SealedChunk, SealedRecord, SignedShareChunk};
 use septet_ledger::view::{CertifiedMonthKeys, ProvenEntries};
 use septet_ledger::{ChainLink, CommitteeChain};
+use septet_messages::custodian::TraceChunkId;
 use std::collections::{BTreeMap, BTreeSet};
 
 /// All that proves a statement. It has no rows, because a verifier decrypts them.
@@ -29,8 +33,51 @@ pub struct StatementBundle {
     pub trace: Trace,
     /// The custodians' signatures of the trace.
     pub attestations: BTreeMap<BankId, Signature>,
-    /// For each chunk in the order of their ids, five banks' valid shares and all bad ones.
+    /// For each chunk in the order of their ids, all bad shares, and five banks' valid ones unless `balances` replaces them.
     pub shares: Vec<Vec<SignedShareChunk>>,
+    /// What the balances rest on.
+    pub balances: BalanceProof,
+}
+
+/// The balances of each chunk of a trace, and who has decrypted them.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub enum BalanceProof {
+    /// The bundle has the shares of the tracing keys and the balances. It is sealed to the court, or of release 0.4.0.
+    Shares,
+    /// The custodians of recipient banks have each signed every chunk. One of any three is honest.
+    Banks(Vec<Vec<Amount>>, BTreeMap<BankId, Vec<Signature>>),
+    /// The order's court key has signed what it has decrypted.
+    Court(Vec<Vec<Amount>>, Box<ResultSignature>),
+}
+
+/// A [`StatementBundle`] of release 0.4.0.
+#[derive(BorshDeserialize)]
+struct BundleV1 {
+    changes: Vec<ChainLink>,
+    order_proof: ProvenEntries,
+    keys: CertifiedMonthKeys,
+    trace: TraceV1,
+    attestations: BTreeMap<BankId, Signature>,
+    shares: Vec<Vec<SignedShareChunk>>,
+}
+
+impl From<BundleV1> for StatementBundle {
+    fn from(BundleV1 { changes, order_proof, keys, trace, attestations, shares }: BundleV1) -> Self {
+        let (trace, balances) = (Trace::from_version_1(trace), BalanceProof::Shares);
+        Self { changes, order_proof, keys, trace, attestations, shares, balances }
+    }
+}
+
+/// What follows the signature in a file of release 0.4.0, and in a current one.
+const VERSION_1: &[u8] = b"1\n";
+const VERSION_2: &[u8] = b"2\n";
+
+fn is_version_1(bytes: &[u8], signature: &[u8]) -> bool {
+    bytes.starts_with(&[signature, VERSION_1].concat())
+}
+
+fn compute_court_digest(trace_digest: Digest, balances: &[Vec<Amount>]) -> Digest {
+    hash_value("septet/opened-balances/v1", &(trace_digest, balances))
 }
 
 /// A [`StatementBundle`] that only the court's key opens.
@@ -40,6 +87,9 @@ pub struct SealedStatement {
     pub(super) bundle: SealedRecord,
     /// The custodians' responses for each further chunk.
     pub(super) responses: Vec<BTreeMap<BankId, SealedChunk>>,
+    /// Whether `bundle` is a [`BundleV1`].
+    #[borsh(skip)]
+    pub(super) is_version_1: bool,
 }
 
 /// What a valid [`StatementBundle`] proves.
@@ -51,6 +101,8 @@ pub struct VerifiedStatement {
     pub statement: Statement,
     /// The banks that attest that their own ledger has exactly these operations of the accounts.
     pub attesting_banks: Vec<BankId>,
+    /// The banks that attest the balances, unless the court or the verifier has decrypted them.
+    pub balance_attesting_banks: Option<Vec<BankId>>,
     /// The banks that signed bad shares.
     pub cheating_banks: BTreeSet<BankId>,
 }
@@ -62,12 +114,12 @@ impl VerifiedOrder {
 }
 
 impl StatementBundle {
-    /// The first bytes of the file.
-    pub const SIGNATURE: &[u8] = b"septet-statement-v1\n";
+    /// The first bytes of the file, which its version follows.
+    pub const SIGNATURE: &[u8] = b"septet-statement-v";
 
     /// Returns the file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        [Self::SIGNATURE, &encode(self)].concat()
+        [Self::SIGNATURE, VERSION_2, &encode(self)].concat()
     }
 
     /// Decodes the file.
@@ -76,7 +128,10 @@ impl StatementBundle {
             !bytes.starts_with(SealedStatement::SIGNATURE),
             "the file is a sealed bundle; `septet audit open` turns it into an evidence bundle"
         );
-        decode_file(bytes, Self::SIGNATURE)
+        if is_version_1(bytes, Self::SIGNATURE) {
+            return decode_file::<BundleV1>(bytes, &[Self::SIGNATURE, VERSION_1].concat()).map(Self::from);
+        }
+        decode_file(bytes, &[Self::SIGNATURE, VERSION_2].concat())
     }
 
     fn verify_order(&self, committees: &CommitteeChain) -> Result<VerifiedOrder> {
@@ -99,6 +154,36 @@ impl StatementBundle {
         for (&bank, signature) in &self.attestations {
             ensure!(order.is_attestation(bank, &digest, signature), "the attestation of bank {bank} is invalid");
         }
+        let (secrets, cheating_banks) = self.verify_shares(&order)?;
+        let (balances, balance_attesting_banks) = match &self.balances {
+            BalanceProof::Shares => (&self.trace.decrypt_balances(&secrets)?, None),
+            BalanceProof::Banks(balances, signatures) => {
+                self.verify_balance_attestations((&order, digest), balances, signatures)?;
+                (balances, Some(Vec::from_iter(signatures.keys().copied())))
+            }
+            BalanceProof::Court(balances, signature) => {
+                let signer = signature.find_signer(&compute_court_digest(digest, balances));
+                let is_valid = signer.is_some() && signer == scope.recipients.court_key;
+                ensure!(is_valid, "the court's signature of the balances is invalid");
+                (balances, None)
+            }
+        };
+        let mut statement = Statement::decrypt((scope, order.get_entry().time_ms), &self.trace, balances, &secrets)?;
+        if balance_attesting_banks.as_ref().is_some_and(|banks| banks.len() <= MAX_FAULTY_BANKS) && !balances.is_empty()
+        {
+            statement.accounts.iter_mut().for_each(|account| account.has_confirmed_balances = false);
+        }
+        Ok(VerifiedStatement {
+            statement,
+            attesting_banks: self.attestations.keys().copied().collect(),
+            balance_attesting_banks,
+            cheating_banks: cheating_banks.into_iter().flatten().collect(),
+            order,
+        })
+    }
+
+    /// Returns the secrets that the bundle has shares of, and the banks with bad shares of each chunk.
+    fn verify_shares(&self, order: &VerifiedOrder) -> Result<(Secrets, Vec<Vec<BankId>>)> {
         let chunks = self.list_chunks();
         ensure!(
             self.shares.len() == chunks.len(),
@@ -111,33 +196,71 @@ impl StatementBundle {
             let (mut valid_shares, mut cheating_banks) = (Vec::new(), Vec::new());
             for signed in shares {
                 let bank = signed.chunk.header.bank;
-                match chunk.verify_shares((&order, &self.keys), bank, signed) {
+                match chunk.verify_shares((order, &self.keys), bank, signed) {
                     Err(ChunkError::BadShares) => cheating_banks.push(bank),
                     result => valid_shares
                         .push(result.with_context(|| format!("chunk {:?} of bank {bank} is invalid", chunk.id))?),
                 }
             }
+            if !self.balances.needs_shares(chunk.id) {
+                return Ok((None, cheating_banks));
+            }
             let secrets = combine_quorum(&valid_shares).with_context(|| format!("chunk {:?} is invalid", chunk.id))?;
-            Ok(((chunk.id, secrets), cheating_banks))
+            Ok((Some((chunk.id, secrets)), cheating_banks))
         };
         let results = chunks.par_iter().zip(&self.shares).map(verify_chunk).collect::<Result<Vec<_>>>()?;
-        let (secrets, cheating_banks): (Secrets, Vec<_>) = results.into_iter().unzip();
-        Ok(VerifiedStatement {
-            statement: Statement::decrypt(scope, &self.trace, &secrets)?,
-            attesting_banks: self.attestations.keys().copied().collect(),
-            cheating_banks: cheating_banks.into_iter().flatten().collect(),
-            order,
-        })
+        let (secrets, cheating_banks): (Vec<_>, Vec<_>) = results.into_iter().unzip();
+        Ok((secrets.into_iter().flatten().collect(), cheating_banks))
+    }
+
+    fn verify_balance_attestations(
+        &self,
+        (order, trace_digest): (&VerifiedOrder, Digest),
+        balances: &[Vec<Amount>],
+        signatures: &BTreeMap<BankId, Vec<Signature>>,
+    ) -> Result<()> {
+        let chunks = self.trace.list_balance_chunks();
+        let digests = chunks.iter().zip(balances);
+        let digests =
+            Vec::from_iter(digests.map(|(chunk, balances)| chunk.compute_attestation_digest(trace_digest, balances)));
+        for (&bank, signatures) in signatures {
+            let is_valid = signatures.len() == digests.len()
+                && digests
+                    .iter()
+                    .zip(signatures)
+                    .all(|(digest, signature)| order.is_attestation(bank, digest, signature));
+            ensure!(is_valid, "bank {bank}'s attestation of the balances is invalid");
+        }
+        Ok(())
+    }
+
+    /// Replaces the valid shares of the tracing keys and the balances by the balances, which `court_key` signs.
+    fn sign_balances(&mut self, order: &VerifiedOrder, court_key: &ResultSecretKey) -> Result<()> {
+        let (secrets, cheating_banks) = self.verify_shares(order)?;
+        let (balances, chunks) = (self.trace.decrypt_balances(&secrets)?, self.list_chunks());
+        let digest = compute_court_digest(self.trace.compute_attestation_digest(order.get_id()), &balances);
+        self.balances = BalanceProof::Court(balances, court_key.sign(&digest).into());
+        for ((chunk, shares), banks) in chunks.iter().zip(&mut self.shares).zip(cheating_banks) {
+            shares.retain(|signed| self.balances.needs_shares(chunk.id) || banks.contains(&signed.chunk.header.bank));
+        }
+        Ok(())
+    }
+}
+
+impl BalanceProof {
+    /// Returns whether a bundle with this proof has valid shares of the chunk `id`.
+    pub(super) fn needs_shares(&self, id: TraceChunkId) -> bool {
+        matches!(self, Self::Shares) || matches!(id, TraceChunkId::Escrows(_))
     }
 }
 
 impl SealedStatement {
-    /// The first bytes of the file.
-    pub const SIGNATURE: &[u8] = b"septet-unopened-statement-v1\n";
+    /// The first bytes of the file, which its version follows.
+    pub const SIGNATURE: &[u8] = b"septet-unopened-statement-v";
 
     /// Returns the file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        [Self::SIGNATURE, &encode(self)].concat()
+        [Self::SIGNATURE, if self.is_version_1 { VERSION_1 } else { VERSION_2 }, &encode(self)].concat()
     }
 
     /// Decodes the file.
@@ -146,7 +269,9 @@ impl SealedStatement {
             !bytes.starts_with(StatementBundle::SIGNATURE),
             "the file is an evidence bundle, which is already open; `septet audit verify` checks it"
         );
-        decode_file(bytes, Self::SIGNATURE)
+        let is_version_1 = is_version_1(bytes, Self::SIGNATURE);
+        let signature = [Self::SIGNATURE, if is_version_1 { VERSION_1 } else { VERSION_2 }].concat();
+        Ok(Self { is_version_1, ..decode_file(bytes, &signature)? })
     }
 
     /// Returns the banks whose response to any chunk of balances or escrows is missing.
@@ -157,7 +282,12 @@ impl SealedStatement {
 
     /// Opens every response with `court_key`, and returns the bundle with each bank's verdicts on those responses.
     pub fn open(&self, committees: &CommitteeChain, court_key: &ResultSecretKey) -> Result<(StatementBundle, Summary)> {
-        let mut bundle: StatementBundle = court_key.open_record(&self.bundle).ok().with_context(|| {
+        let bundle = if self.is_version_1 {
+            court_key.open_record::<BundleV1>(&self.bundle).map(StatementBundle::from)
+        } else {
+            court_key.open_record(&self.bundle)
+        };
+        let mut bundle = bundle.ok().with_context(|| {
             format!(
                 "key {} is not the recipient of this sealed bundle, or the file is damaged",
                 court_key.get_public_key()
@@ -201,6 +331,8 @@ impl SealedStatement {
             );
             bundle.shares.push(shares);
         }
+        ensure!(matches!(bundle.balances, BalanceProof::Shares), "the sealed bundle lacks the shares of its balances");
+        bundle.sign_balances(&order, court_key)?;
         Ok((bundle, Summary { completed_target_count: summary.target_count, ..summary }))
     }
 }

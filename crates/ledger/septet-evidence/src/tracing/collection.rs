@@ -3,18 +3,25 @@
 //! Each bank is pulled at its own rate. Nothing is stored, so a collection starts again after a restart or a resharing,
 //! and the custodians then answer from their caches.
 
-use super::trace::{Secrets, Trace, TraceChunk, TracingTargets};
-use super::{Balances, SealedStatement, Statement, StatementBundle, TooManyOperations, Tracer, list_traced_months};
+use super::trace::{BalanceChunk, Secrets, Trace, TraceChunk, TracingTargets};
+use super::{
+    BalanceProof, Balances, HoldStarts, SealedStatement, Statement, StatementBundle, TooManyOperations, Tracer,
+    list_traced_months,
+};
 use crate::chunk::{JudgedChunk, combine_quorum};
 use crate::collector::run_on_pool;
 use crate::ledger_source::fetch_key_state_update;
 use crate::summary::Verdict;
-use crate::{Collector, LedgerSource, Recipient, Summary, VerifiedOrder, fetch_month_keys, fetch_order_proof};
+use crate::{
+    Collector, LedgerSource, Recipient, Summary, VerifiedOrder, fetch_month_keys, fetch_order_proof,
+    has_successor_since,
+};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use parking_lot::Mutex;
 use septet_crypto::{
-    AccountId, Amount, BANK_COUNT, BankId, Digest, KeyEpoch, MAX_FAULTY_BANKS, Month, OrderId, QUORUM, Signature,
+    AccountId, Amount, BANK_COUNT, BankId, Digest, EscrowPoint, KeyEpoch, MAX_FAULTY_BANKS, Month, OrderId, QUORUM,
+    Signature,
 };
 use septet_escrow::{BadShareEvidence, ResultSecretKey, SealedChunk, SignedShareChunk, VerifiedShares};
 use septet_ledger::MAX_STATEMENT_ACCOUNTS;
@@ -24,6 +31,8 @@ use septet_messages::custodian::{
     CustodianRequest, CustodianResponse, ShareRecipient, ShareRefusal, TraceChunkId, TraceRequest, TraceStep,
 };
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::ops::RangeBounds;
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::{SetOnce, watch};
@@ -41,6 +50,8 @@ const LATE_BALANCE_TIMEOUT: Duration = Duration::from_secs(1);
 const LATE_STATEMENT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The same for a relay, which cannot tell whether the court needs those banks' shares.
 const LATE_RELAY_TIMEOUT: Duration = Duration::from_secs(15);
+/// How long the recipient banks may take to attest the balances, beyond [`LATE_STATEMENT_TIMEOUT`], for each chunk.
+const BALANCE_CHUNK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// A statement that a recipient bank has collected.
 pub struct CollectedStatement {
@@ -80,12 +91,16 @@ struct Responses {
 struct Progress {
     responses: BTreeMap<TraceChunkId, Responses>,
     attestations: BTreeMap<BankId, Signature>,
+    /// The balances of each chunk of a statement for this bank, and the recipient banks' signatures of them.
+    balances: Vec<Vec<Amount>>,
+    balance_attestations: BTreeMap<BankId, Vec<Signature>>,
 }
 
 /// The collection of one group of accounts.
 struct Group<'a, E, L> {
     attempt: &'a Attempt<'a, E, L>,
     targets: TracingTargets,
+    hold_starts: &'a HoldStarts,
     progress: watch::Sender<Progress>,
     /// The steps that give a custodian the tracing keys.
     key_steps: SetOnce<Vec<TraceStep>>,
@@ -107,14 +122,16 @@ impl<L: LedgerSource> Collector<L> {
         let (attempt, mut groups) =
             self.collect_groups(context, order_id, (None, ShareRecipient::CallingBank), &on_evidence).await?;
         let scope = attempt.order.get_statement_scope().context("the order is not a statement order")?.clone();
-        let (trace, progress) = groups.remove(0);
-        let summary = progress.summarize(scope.accounts.len());
+        let (trace, mut progress) = groups.remove(0);
+        let (summary, order_time_ms) = (progress.summarize(scope.accounts.len()), attempt.order.get_entry().time_ms);
         let decrypt = move || {
-            let statement = progress.combine_secrets().and_then(|secrets| Statement::decrypt(&scope, &trace, &secrets));
-            (statement, trace, progress)
+            let secrets = progress.combine_secrets(TraceChunkId::Escrows(0)..)?;
+            let statement = Statement::decrypt((&scope, order_time_ms), &trace, &progress.balances, &secrets)?;
+            let proof = BalanceProof::Banks(take(&mut progress.balances), take(&mut progress.balance_attestations));
+            anyhow::Ok((statement, trace, progress, proof))
         };
-        let (statement, trace, progress) = run_on_pool(context, decrypt).await;
-        Ok(CollectedStatement { statement: statement?, bundle: attempt.build_bundle(trace, progress), summary })
+        let (statement, trace, progress, proof) = run_on_pool(context, decrypt).await?;
+        Ok(CollectedStatement { statement, bundle: attempt.build_bundle(trace, progress, proof), summary })
     }
 
     /// Like [`Self::collect_statement`], for the order's court key. This bank learns which operations the accounts have
@@ -132,9 +149,9 @@ impl<L: LedgerSource> Collector<L> {
         let (trace, mut progress) = groups.remove(0);
         let sealed_responses = progress.responses.split_off(&TraceChunkId::Balances(Month(0), 0));
         let responses = sealed_responses.into_values().map(|responses| responses.sealed).collect();
-        let bundle = attempt.build_bundle(trace, progress);
+        let bundle = attempt.build_bundle(trace, progress, BalanceProof::Shares);
         let bundle = run_on_pool(context, move || court_key.seal_record(&bundle, &mut rand::rng())).await;
-        Ok(SealedStatement { bundle, responses })
+        Ok(SealedStatement { bundle, responses, is_version_1: false })
     }
 
     /// Returns the balances that `accounts` had at the balance order `order_id`, which must name them.
@@ -154,7 +171,9 @@ impl<L: LedgerSource> Collector<L> {
         let sums = accounts.iter().map(|account| (*account, Amount::ZERO)).collect();
         let mut balances = Balances { sequence: attempt.order.get_entry().sequence, sums };
         run_on_pool(context, move || {
-            groups.iter().try_for_each(|(trace, progress)| balances.add_trace(trace, &progress.combine_secrets()?))?;
+            groups
+                .iter()
+                .try_for_each(|(trace, progress)| balances.add_trace(trace, &progress.combine_secrets(..)?))?;
             Ok(balances)
         })
         .await
@@ -233,8 +252,8 @@ impl Progress {
         Summary { completed_target_count: summary.target_count, ..summary }
     }
 
-    fn combine_secrets(&self) -> Result<Secrets> {
-        self.responses.iter().map(|(id, responses)| Ok((*id, combine_quorum(&responses.verified)?))).collect()
+    fn combine_secrets(&self, ids: impl RangeBounds<TraceChunkId>) -> Result<Secrets> {
+        self.responses.range(ids).map(|(id, responses)| Ok((*id, combine_quorum(&responses.verified)?))).collect()
     }
 }
 
@@ -280,16 +299,42 @@ impl<E: Environment, L: LedgerSource> Attempt<'_, E, L> {
         }
     }
 
+    /// Starts again whenever an account's release changes what the custodians trace.
     async fn collect_group(
         &self,
         group_index: u32,
+        accused_banks: &Mutex<BTreeSet<BankId>>,
+    ) -> Result<(Trace, Progress)> {
+        let tracer = self.get_tracer();
+        loop {
+            let hold_starts = self.retry_reads(|| tracer.find_hold_starts(group_index)).await?;
+            let wait_for_release = async {
+                loop {
+                    self.context.sleep(KEY_POLL_INTERVAL).await;
+                    if tracer.find_hold_starts(group_index).await.is_ok_and(|starts| starts != hold_starts) {
+                        return;
+                    }
+                }
+            };
+            tokio::select! {
+                result = self.attempt_group(group_index, &hold_starts, accused_banks) => return result,
+                () = wait_for_release => {}
+            }
+        }
+    }
+
+    async fn attempt_group(
+        &self,
+        group_index: u32,
+        hold_starts: &HoldStarts,
         accused_banks: &Mutex<BTreeSet<BankId>>,
     ) -> Result<(Trace, Progress)> {
         let (tracer, months) = (self.get_tracer(), list_traced_months(&self.order, &self.keys.month_keys.schedule));
         let targets = self.retry_reads(|| tracer.find_targets(group_index, months.clone())).await?;
         let targets = targets.with_context(|| format!("the order has no group {group_index}"))?;
         let (key_steps, expected) = (SetOnce::new(), SetOnce::new());
-        let group = Group { attempt: self, targets, progress: watch::Sender::default(), key_steps, expected };
+        let group =
+            Group { attempt: self, targets, hold_starts, progress: watch::Sender::default(), key_steps, expected };
         let chunks = group.targets.list_chunks();
         let mut banks = future::join_all(BankId::ALL.map(|bank| group.pull_bank(bank, &chunks, accused_banks))).fuse();
         let trace = tokio::select! {
@@ -301,20 +346,27 @@ impl<E: Environment, L: LedgerSource> Attempt<'_, E, L> {
             (ShareRecipient::CallingBank, Some(_)) => LATE_STATEMENT_TIMEOUT,
             (ShareRecipient::CallingBank, None) => LATE_BALANCE_TIMEOUT,
         };
-        if !future::FusedFuture::is_terminated(&banks) {
-            run_with_timeout(self.context, timeout, &mut banks).await;
-        }
-        Ok((trace, group.progress.send_replace(Progress::default())))
+        let wait_for_late_banks = async {
+            if !future::FusedFuture::is_terminated(&banks) {
+                run_with_timeout(self.context, timeout, &mut banks).await;
+            }
+        };
+        let (trace, ()) = future::join(group.attest_balances(trace), wait_for_late_banks).await;
+        Ok((trace?, group.progress.send_replace(Progress::default())))
     }
 
-    fn build_bundle(&self, trace: Trace, Progress { responses, attestations }: Progress) -> StatementBundle {
+    fn build_bundle(&self, trace: Trace, progress: Progress, balances: BalanceProof) -> StatementBundle {
+        let select_shares = |(id, Responses { valid, bad, .. })| {
+            if balances.needs_shares(id) { [valid, bad].concat() } else { bad }
+        };
         StatementBundle {
             changes: self.collector.committees.get_links().to_vec(),
             order_proof: self.order_proof.clone(),
             keys: (*self.keys).clone(),
             trace,
-            attestations,
-            shares: responses.into_values().map(|responses| [responses.valid, responses.bad].concat()).collect(),
+            attestations: progress.attestations,
+            shares: progress.responses.into_iter().map(select_shares).collect(),
+            balances,
         }
     }
 }
@@ -341,13 +393,69 @@ impl<E: Environment, L: LedgerSource> Group<'_, E, L> {
             anyhow::Ok(targets.derive_all_keys(&secrets.collect::<Result<_>>()?))
         };
         let (keys, tracer) = (run_on_pool(*context, derive_keys).await?, self.attempt.get_tracer());
-        let trace = self.attempt.retry_reads(|| tracer.trace_accounts(self.targets.clone(), &keys)).await?;
+        let trace =
+            self.attempt.retry_reads(|| tracer.trace_accounts(self.targets.clone(), &keys, self.hold_starts)).await?;
         let order_id = order.get_id();
         let describe_trace = move || ((trace.compute_attestation_digest(order_id), trace.list_chunks()), trace);
         let (expected, trace) = run_on_pool(*context, describe_trace).await;
         _ = self.expected.set(expected);
         self.wait_for_quorum(&self.expected.wait().await.1, QUORUM).await?;
         Ok(trace)
+    }
+
+    /// Decrypts the balances of a statement for this bank, and has up to three recipient banks attest them.
+    async fn attest_balances(&self, trace: Trace) -> Result<Trace> {
+        let Attempt { context, order, recipient, .. } = self.attempt;
+        let (ShareRecipient::CallingBank, Some(scope)) = (recipient, order.get_statement_scope()) else {
+            return Ok(trace);
+        };
+        let shares = Vec::from_iter(
+            self.progress
+                .borrow()
+                .responses
+                .range(..TraceChunkId::Escrows(0))
+                .map(|(id, each)| (*id, each.verified.clone())),
+        );
+        let decrypt_balances = move || {
+            let secrets = shares.iter().map(|(id, shares)| Ok((*id, combine_quorum(shares)?)));
+            let secrets = secrets.collect::<Result<Secrets>>()?;
+            anyhow::Ok((trace.decrypt_balances(&secrets)?, trace.list_balance_chunks(), secrets, trace))
+        };
+        let (balances, chunks, secrets, trace) = run_on_pool(*context, decrypt_balances).await?;
+        let pull_attestations = async |bank| {
+            let mut signatures = Vec::new();
+            for (chunk, balances) in chunks.iter().zip(&balances) {
+                signatures.push(self.pull_balance_attestation(bank, chunk, &secrets[&chunk.id], balances).await);
+            }
+            self.progress.send_modify(|progress| _ = progress.balance_attestations.insert(bank, signatures));
+        };
+        // The secrets disclose the balances, which a recipient's successor may not read.
+        let is_recipient =
+            |bank: &BankId| !has_successor_since(order.get_committees(), *bank, order.get_entry().time_ms);
+        let pulls = Vec::from_iter(scope.recipients.banks.iter().copied().filter(is_recipient).map(pull_attestations));
+        let pulls = stream::iter(pulls).buffer_unordered(BANK_COUNT).take(MAX_FAULTY_BANKS + 1).count();
+        run_with_timeout(*context, LATE_STATEMENT_TIMEOUT + BALANCE_CHUNK_TIMEOUT * chunks.len() as u32, pulls).await;
+        self.progress.send_modify(|progress| progress.balances = balances);
+        Ok(trace)
+    }
+
+    async fn pull_balance_attestation(
+        &self,
+        bank: BankId,
+        chunk: &BalanceChunk,
+        secrets: &[EscrowPoint],
+        balances: &[Amount],
+    ) -> Signature {
+        let digest = chunk.compute_attestation_digest(self.expected.wait().await.0, balances);
+        loop {
+            let step = TraceStep::AttestBalances(chunk.id, secrets.to_vec());
+            if let Some(CustodianResponse::Attestation(signature)) = self.call_with_keys(bank, step).await
+                && self.attempt.order.is_attestation(bank, &digest, &signature)
+            {
+                return signature;
+            }
+            self.attempt.context.sleep(RETRY_DELAY).await;
+        }
     }
 
     async fn wait_for_quorum(&self, chunks: &[TraceChunk], attestation_count: usize) -> Result<()> {

@@ -5,17 +5,21 @@
 //! shares that a custodian releases.
 
 mod balances;
+mod booking;
 mod bundle;
 mod collection;
+mod export;
+mod first_circuit;
 mod seizures;
 mod statement;
 mod tags;
 mod trace;
 mod tracer;
+mod unabsorbed;
 
 pub use balances::Balances;
-pub use bundle::{SealedStatement, StatementBundle, VerifiedStatement};
+pub use bundle::{BalanceProof, SealedStatement, StatementBundle, VerifiedStatement};
 pub use collection::CollectedStatement;
-pub use statement::{AccountStatement, Statement, StatementRow, StatementRowKind};
-pub use trace::{MonthTracingKeys, SearchEnd, Trace, TraceChunk, TracingTargets};
-pub use tracer::{MAX_TRACED_OPERATIONS, TooManyOperations, Tracer, list_traced_months};
+pub use statement::{AccountStatement, Statement, StatementRow, StatementRowKind, StatementTotals};
+pub use trace::{BalanceChunk, MonthTracingKeys, SearchEnd, Trace, TraceChunk, TracingTargets};
+pub use tracer::{HoldStarts, MAX_TRACED_OPERATIONS, TooManyOperations, Tracer, list_traced_months};

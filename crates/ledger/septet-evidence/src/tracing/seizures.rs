@@ -9,24 +9,19 @@ use septet_ledger::{
     Approved, Operation, Order, OrderAction, OrderEffect, OrderKind, RowOutcome, Sequence, StatementScope,
 };
 use septet_link::Environment;
-use std::ops::Range;
 
 impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
-    /// Returns the applied rows of the seizure orders in `period` that name an account of `scope`.
-    pub(super) async fn read_seizures(
-        &self,
-        scope: &StatementScope,
-        period: &Range<Sequence>,
-    ) -> Result<Vec<TracedSeizure>> {
+    /// Returns the applied rows of the seizure orders before `end` that name an account of `scope`.
+    pub(super) async fn read_seizures(&self, scope: &StatementScope, end: Sequence) -> Result<Vec<TracedSeizure>> {
         let mut seizures = Vec::new();
         for first_index in (0..).step_by(MAX_QUERY_ITEMS) {
             let orders = self.query(ListOrders { first_index }).await?;
             for order in &orders {
-                if order.kind == OrderKind::Seize && period.contains(&order.sequence) {
+                if order.kind == OrderKind::Seize && order.sequence < end {
                     seizures.extend(self.read_seizure_order(scope, order.sequence).await?);
                 }
             }
-            if orders.get(MAX_QUERY_ITEMS - 1).is_none_or(|last| last.sequence >= period.end) {
+            if orders.get(MAX_QUERY_ITEMS - 1).is_none_or(|last| last.sequence >= end) {
                 break;
             }
         }

@@ -1,21 +1,20 @@
-//! Decrypts a [`Trace`] to a statement of each account. This does no I/O.
+//! The result of a statement order, and what it can lack.
+//!
+//! A balance is what the account owns: money counts from its payment, whenever the wallet absorbs it, and until its
+//! seizure, whenever the wallet burns it. A note that another account has paid has no tag, so every balance is a lower bound.
 
-use super::trace::{Credit, Debit, SearchEnd, Secrets, Trace, TracedNote, TracedOperation};
+use super::trace::SearchEnd;
 use crate::format_time;
-use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use septet_crypto::{AccountId, Amount, BankId, EscrowKeystream, EscrowPlaintext, Subaccount};
-use septet_ledger::{Currency, PaymentReference, StatementScope};
-use septet_messages::custodian::TraceChunkId;
-use septet_table::Cell;
+use septet_crypto::{AccountId, Amount, BankId};
+use septet_ledger::PaymentReference;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
 
 /// What a row of a statement records.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum StatementRowKind {
-    /// A payment from the counterparty, which is the account itself in a transfer between its subaccounts.
+    /// A payment from the counterparty.
     Incoming,
     /// A payment to the counterparty.
     Outgoing,
@@ -25,13 +24,15 @@ pub enum StatementRowKind {
     Withdrawal,
     /// Money that a seizure has moved to this account.
     SeizureProceeds,
-    /// Money that a seizure has moved to the counterparty. It stays in the balance until the wallet burns it.
+    /// Money that a seizure has moved to the counterparty.
     Seizure,
-    /// The removal of seized money from the balance.
+    /// The wallet's removal of seized money. It changes no balance, because the seizure is the debit.
     Burn,
-    /// The absorption of money that the account had received before the period. The amount follows from two balances,
-    /// and the payments are not decrypted.
+    /// Money from before the period or from the first circuit, which an account that could use that circuit has absorbed.
+    /// Any other account has such money in its opening balance.
     EarlierFunds,
+    /// A payment to the account itself, such as one between its subaccounts. It changes no balance.
+    OwnTransfer,
 }
 
 impl StatementRowKind {
@@ -46,12 +47,17 @@ impl StatementRowKind {
             Self::Seizure => "Seizure",
             Self::Burn => "Burn of seized money",
             Self::EarlierFunds => "Earlier funds",
+            Self::OwnTransfer => "Transfer within the account",
         }
     }
 
-    /// Returns whether the row adds to the account's money.
-    pub fn is_credit(self) -> bool {
-        matches!(self, Self::Incoming | Self::Deposit | Self::SeizureProceeds | Self::EarlierFunds)
+    /// Returns 1 if the row adds to the account's money, -1 if it takes from it, and otherwise 0.
+    pub fn get_sign(self) -> i128 {
+        match self {
+            Self::Incoming | Self::Deposit | Self::SeizureProceeds | Self::EarlierFunds => 1,
+            Self::Outgoing | Self::Withdrawal | Self::Seizure => -1,
+            Self::Burn | Self::OwnTransfer => 0,
+        }
     }
 }
 
@@ -70,8 +76,27 @@ pub struct StatementRow {
     pub bank: Option<BankId>,
     /// The amount in minor units.
     pub amount: Amount,
-    /// The balance after this row. A seizure has none, nor has money that the wallet absorbed after the period.
+    /// Whether the balances omit this credit, because a wallet of 0.3.0 or earlier may have spent it.
+    pub is_uncounted: bool,
+    /// A lower bound of the balance after this row, unless the account's balances are unknown.
     pub balance: Option<u128>,
+}
+
+impl StatementRow {
+    /// Returns by how much the row changes the balance.
+    pub fn compute_change(&self) -> i128 {
+        if self.is_uncounted { 0 } else { self.kind.get_sign() * i128::from(self.amount.0) }
+    }
+
+    /// Returns why the row changes no balance, if it does not.
+    pub fn describe_missing_effect(&self) -> Option<&'static str> {
+        match self.kind {
+            _ if self.is_uncounted => Some("not in the balance: an old wallet may have spent it"),
+            StatementRowKind::Burn => Some("already debited as a seizure"),
+            StatementRowKind::OwnTransfer => Some("stays in the account"),
+            _ => None,
+        }
+    }
 }
 
 /// The statement of one account.
@@ -84,14 +109,34 @@ pub struct AccountStatement {
     /// Whether the balances certainly count every subaccount. Otherwise they omit each subaccount that had no operation
     /// from the month before the period to the period's end.
     pub has_all_subaccounts: bool,
-    /// The balance before the period in minor units, unless no subaccount's is known.
+    /// Whether the account may have paid with the first circuit within the period.
+    pub may_use_first_circuit: bool,
+    /// Whether the balances can include money that was seized before the traced months, and that the wallet has not burned.
+    pub may_include_seized_money: bool,
+    /// Whether the reader has decrypted the balances itself, or has a proof of them.
+    pub has_confirmed_balances: bool,
+    /// A lower bound of the balance before the period in minor units, unless no subaccount's is known.
     pub opening_balance: Option<u128>,
-    /// The balance at the period's end, or at the order if that is earlier.
+    /// The same at the period's end, or at the order if that is earlier.
     pub closing_balance: Option<u128>,
-    /// The rows with a balance in the order in which they changed it, and then the others by time.
+    /// The rows in ledger order.
     pub rows: Vec<StatementRow>,
-    /// If present, the rows can lack money of the period that this operation or a later one has absorbed.
+    /// If present, the rows can lack payments of the period that this operation or a later one has absorbed.
     pub search_end: Option<SearchEnd>,
+}
+
+/// The sums of an account's rows in minor units. The closing balance is the opening one plus `credit` and
+/// `earlier_funds`, less `debit`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct StatementTotals {
+    /// The payments, deposits and proceeds that the balances count.
+    pub credit: u128,
+    /// Those that they omit.
+    pub uncounted_credit: u128,
+    /// The rows of earlier funds.
+    pub earlier_funds: u128,
+    /// The payments, withdrawals and seizures.
+    pub debit: u128,
 }
 
 /// The result of a statement order.
@@ -99,295 +144,111 @@ pub struct AccountStatement {
 pub struct Statement {
     /// One element for each account of the order, in ascending order.
     pub accounts: Vec<AccountStatement>,
-}
-
-/// The rows of one account so far.
-#[derive(Default)]
-struct Booking {
-    has_all_subaccounts: bool,
-    opening_balance: u128,
-    balances: BTreeMap<Subaccount, Amount>,
-    booked_rows: Vec<StatementRow>,
-    other_rows: Vec<StatementRow>,
-}
-
-/// The plaintexts of [`Trace::list_escrows`] that no row has used yet.
-type Plaintexts = std::vec::IntoIter<EscrowPlaintext>;
-
-impl StatementRow {
-    fn new(kind: StatementRowKind, (reference, time_ms): (PaymentReference, u64), amount: Amount) -> Self {
-        Self { kind, reference, time_ms, counterparty: None, bank: None, amount, balance: None }
-    }
-
-    fn from_note(account: AccountId, note: &TracedNote, plaintexts: &mut Plaintexts) -> Result<Self> {
-        let entry = (note.reference, note.time_ms);
-        Ok(match note.credit {
-            Credit::Payment(_) => {
-                let EscrowPlaintext { sender, recipient, amount } = plaintexts.next().expect("each escrow is listed");
-                ensure!(recipient == account, "payment {} is not to account {account}", note.reference);
-                Self { counterparty: Some(sender), ..Self::new(StatementRowKind::Incoming, entry, amount) }
-            }
-            Credit::Deposit(bank, amount) => {
-                Self { bank: Some(bank), ..Self::new(StatementRowKind::Deposit, entry, amount) }
-            }
-            Credit::Seizure(amount) => Self::new(StatementRowKind::SeizureProceeds, entry, amount),
-        })
-    }
-
-    fn get_signed_amount(&self) -> i128 {
-        if self.kind.is_credit() { self.amount.0.into() } else { -i128::from(self.amount.0) }
-    }
-}
-
-impl Booking {
-    /// Adds the rows of `operation`, which has left `balance` in its subaccount.
-    fn add_operation(
-        &mut self,
-        operation: &TracedOperation,
-        balance: Amount,
-        plaintexts: &mut Plaintexts,
-    ) -> Result<()> {
-        let (account, entry) = (operation.state.account, (operation.reference, operation.time_ms));
-        let notes = operation.notes.iter().map(|note| StatementRow::from_note(account, note, plaintexts));
-        let mut rows = notes.collect::<Result<Vec<_>>>()?;
-        match operation.debit {
-            Debit::Nothing => {}
-            Debit::Private { withdrawal, .. } => {
-                let EscrowPlaintext { sender, recipient, amount } = plaintexts.next().expect("each escrow is listed");
-                ensure!(sender == account, "payment {} is not from account {account}", operation.reference);
-                rows.push(StatementRow {
-                    counterparty: Some(recipient),
-                    ..StatementRow::new(StatementRowKind::Outgoing, entry, amount)
-                });
-                rows.extend(withdrawal.map(|(bank, amount)| StatementRow {
-                    bank: Some(bank),
-                    ..StatementRow::new(StatementRowKind::Withdrawal, entry, amount)
-                }));
-            }
-            Debit::Burn(amount) => rows.push(StatementRow::new(StatementRowKind::Burn, entry, amount)),
-        }
-
-        // This is the subaccount's previous balance plus the undisclosed notes.
-        let remainder = i128::from(balance.0) - rows.iter().map(StatementRow::get_signed_amount).sum::<i128>();
-        let describe_mismatch =
-            || format!("the balance after {} does not follow from its payments", operation.reference);
-        let previous = self.balances.insert(operation.state.subaccount, balance);
-        if let Some(previous) = previous.or(self.has_all_subaccounts.then_some(Amount::ZERO)) {
-            let earlier_funds = u64::try_from(remainder - i128::from(previous.0)).ok();
-            let earlier_funds = earlier_funds.filter(|amount| *amount == 0 || operation.has_undisclosed_notes);
-            rows.insert(
-                0,
-                StatementRow::new(
-                    StatementRowKind::EarlierFunds,
-                    entry,
-                    Amount(earlier_funds.with_context(describe_mismatch)?),
-                ),
-            );
-        } else {
-            self.opening_balance += u128::try_from(remainder).with_context(describe_mismatch)?;
-        }
-        self.booked_rows.extend(rows);
-        Ok(())
-    }
-
-    fn finish(mut self, account: AccountId, opened_ms: Option<u64>, search_end: Option<SearchEnd>) -> AccountStatement {
-        let mut balance = self.opening_balance;
-        for row in &mut self.booked_rows {
-            balance = balance.strict_add_signed(row.get_signed_amount());
-            row.balance = Some(balance);
-        }
-        self.other_rows.sort_by_key(|row| row.reference);
-        let is_known = self.has_all_subaccounts || !self.balances.is_empty();
-        AccountStatement {
-            account,
-            opened_ms,
-            has_all_subaccounts: self.has_all_subaccounts,
-            opening_balance: is_known.then_some(self.opening_balance),
-            closing_balance: is_known.then_some(balance),
-            rows: self
-                .booked_rows
-                .into_iter()
-                .chain(self.other_rows)
-                .filter(|row| row.amount != Amount::ZERO)
-                .collect(),
-            search_end,
-        }
-    }
-}
-
-fn decrypt_escrows(trace: &Trace, secrets: &Secrets) -> Result<Plaintexts> {
-    let secrets = secrets.range(TraceChunkId::Escrows(0)..).flat_map(|(_, secrets)| secrets);
-    let keystreams = EscrowKeystream::derive_many(&Vec::from_iter(secrets.map(|secret| secret.to_affine())));
-    let escrows = trace.list_escrows();
-    let plaintexts = escrows.iter().zip(keystreams).map(|(escrow, keystream)| keystream.decrypt(escrow));
-    Ok(plaintexts.collect::<Result<Vec<_>, _>>().context("a payment was committed with a forged proof")?.into_iter())
-}
-
-fn get_booking(bookings: &mut BTreeMap<AccountId, Booking>, account: AccountId) -> Result<&mut Booking> {
-    bookings
-        .get_mut(&account)
-        .with_context(|| format!("the trace has account {account}, which the order does not name"))
+    /// The end of the traced months in Unix milliseconds, if it precedes the order.
+    pub traced_end_ms: Option<u64>,
+    /// Whether the banks have searched for unabsorbed deposits and proceeds, which release 0.4.0 did not.
+    pub has_public_notes: bool,
 }
 
 impl Statement {
-    /// The header of the table of [`Self::list_cells`].
-    pub const COLUMN_NAMES: &[&str] =
-        &["Account", "Time (UTC)", "Reference", "Kind", "Counterparty", "Bank", "Credit", "Debit", "Balance"];
-
     /// What no statement contains, for its reader.
     pub const LIMITS: &[&str] = &[
-        "An incoming payment, a deposit or the proceeds of a seizure are missing from the rows and the balances until the \
-         account's wallet has absorbed them. An unmodified wallet does that at the latest in its first sync after two \
-         days or after a hold, unless the account is frozen. The statement has those that were absorbed before the \
-         order and by the end of the month after the period, unless it says that the search of an account has ended \
-         earlier.",
-        "Payments that the account made with a wallet of version 0.3.0 or earlier are missing, as is the money that such \
-         a wallet has spent or still holds.",
-        "Money that was received before the period and absorbed within it appears as earlier funds or in the opening \
-         balance, without its payers.",
-        "Unless an account's balances are marked complete, they omit each subaccount that had no operation from the \
-         month before the period to the period's end.",
+        "A payment from an account outside this statement is missing until the payee's wallet has absorbed it, so the \
+         received amounts and the balances are lower bounds. An unmodified wallet does that at the latest in its first \
+         sync after two days, a hold or a freeze. The payer's statement has the payment.",
+        "The balances can lack money that was paid before the period, and that the wallet had not absorbed by its end.",
         "Payments after the order's entry in the ledger are missing. Memos and the beneficiaries of withdrawals are never \
          disclosed.",
     ];
-
-    /// Decrypts `trace` with the `secrets` of all its chunks, and checks that each balance follows from the rows.
-    pub(super) fn decrypt(scope: &StatementScope, trace: &Trace, secrets: &Secrets) -> Result<Self> {
-        let (openings, first_month) = (&trace.targets.openings, trace.targets.months.first());
-        let create_booking = |account: &AccountId| {
-            let has_all_subaccounts = openings.get(account).is_none_or(|opening| {
-                opening.time_ms >= scope.start_ms || first_month.is_some_and(|month| *month <= opening.month)
-            });
-            (*account, Booking { has_all_subaccounts, ..Booking::default() })
-        };
-        let mut bookings = BTreeMap::from_iter(scope.accounts.iter().map(create_booking));
-        let (mut balances, mut plaintexts) =
-            (trace.decrypt_balances(secrets)?.into_iter(), decrypt_escrows(trace, secrets)?);
-        for (state, balance) in trace.initial_states.iter().zip(&mut balances) {
-            let booking = get_booking(&mut bookings, state.account)?;
-            ensure!(
-                booking.balances.insert(state.subaccount, balance).is_none(),
-                "a subaccount has two initial states"
-            );
-            booking.opening_balance += u128::from(balance.0);
-        }
-        for (operation, balance) in trace.operations.iter().zip(balances) {
-            get_booking(&mut bookings, operation.state.account)?.add_operation(operation, balance, &mut plaintexts)?;
-        }
-        for (account, note) in &trace.late_notes {
-            get_booking(&mut bookings, *account)?.other_rows.push(StatementRow::from_note(
-                *account,
-                note,
-                &mut plaintexts,
-            )?);
-        }
-        for seizure in &trace.seizures {
-            let row =
-                StatementRow::new(StatementRowKind::Seizure, (seizure.reference, seizure.time_ms), seizure.amount);
-            get_booking(&mut bookings, seizure.account)?
-                .other_rows
-                .push(StatementRow { counterparty: Some(seizure.recipient), ..row });
-        }
-        let finish = |(account, booking): (_, Booking)| {
-            let opened_ms = openings.get(&account).map(|opening| opening.time_ms);
-            booking.finish(account, opened_ms, trace.search_ends.get(&account).copied())
-        };
-        let statement = Self { accounts: bookings.into_iter().map(finish).collect() };
-        let mut rows = statement.accounts.iter().flat_map(|account| &account.rows);
-        ensure!(rows.all(|row| (scope.start_ms..scope.end_ms).contains(&row.time_ms)), "a row is outside the period");
-        Ok(statement)
-    }
 
     /// Returns the number of rows of all accounts.
     pub fn count_rows(&self) -> usize {
         self.accounts.iter().map(|account| account.rows.len()).sum()
     }
 
-    /// Describes what each account can lack beyond [`Self::LIMITS`].
-    pub fn list_gaps(&self) -> Vec<String> {
-        let describe_gap = |statement: &AccountStatement| {
-            let SearchEnd { reference, time_ms } = statement.search_end?;
-            Some(format!(
-                "The accounts made too many operations after the period, so the search of account {} has ended before \
-                 {reference} of {}. Its rows can lack incoming money that it absorbed from then on. The payers' \
-                 statements have those payments.",
-                statement.account,
+    /// Describes what all accounts can lack beyond [`Self::LIMITS`].
+    pub(super) fn list_common_gaps(&self) -> Vec<String> {
+        let traced_end = self.traced_end_ms.map(|time_ms| {
+            format!(
+                "The order does not cover operations from {} on, so the rows lack each payment of the period that its \
+                 payee absorbed since. A statement whose period starts at the same time and ends today has those payments.",
                 format_time(time_ms)
-            ))
-        };
-        self.accounts.iter().filter_map(describe_gap).collect()
+            )
+        });
+        let release = (!self.has_public_notes).then(|| {
+            "Release 0.4.0 has traced this statement, so it lacks unabsorbed deposits and seizures' proceeds, and its \
+             balances can include money that was seized before the period."
+                .into()
+        });
+        traced_end.into_iter().chain(release).collect()
     }
 
-    /// Lists each account's opening balance, rows, closing balance and end of the search, with amounts in units of `currency`.
-    pub fn list_cells(&self, currency: &Currency) -> impl Iterator<Item = Vec<Cell>> {
-        self.accounts.iter().flat_map(move |statement| {
-            let create_row = move |texts: [Option<String>; 5], amounts: [Option<u128>; 3]| {
-                let texts = texts.map(|text| Cell::Text(text.unwrap_or_default()));
-                let amounts = amounts.map(|amount| {
-                    amount.map_or(Cell::Text(String::new()), |amount| Cell::Number(currency.format_number(amount)))
-                });
-                Vec::from_iter([Cell::from_text(statement.account)].into_iter().chain(texts).chain(amounts))
-            };
-            let create_balance_row = move |name, balance: Option<u128>| {
-                let label = format!("{name} balance ({})", statement.describe_balances());
-                create_row([None, None, Some(label), None, None], [None, None, balance])
-            };
-            let rows = statement.rows.iter().map(move |row| {
-                let [time, reference, kind] =
-                    [format_time(row.time_ms), row.reference.to_string(), row.kind.get_label().into()].map(Some);
-                let (counterparty, bank) =
-                    (row.counterparty.map(|id| id.to_string()), row.bank.map(|bank| bank.to_string()));
-                let [credit, debit] =
-                    [true, false].map(|is_credit| (row.kind.is_credit() == is_credit).then_some(row.amount.0.into()));
-                create_row([time, reference, kind, counterparty, bank], [credit, debit, row.balance])
-            });
-            let opening = [create_balance_row("Opening", statement.opening_balance)];
-            let closing = [create_balance_row("Closing", statement.closing_balance)];
-            let search_end = statement.search_end.map(|SearchEnd { reference, time_ms }| {
-                let label = "End of the search (money that was absorbed from here on can be missing)".into();
-                create_row(
-                    [Some(format_time(time_ms)), Some(reference.to_string()), Some(label), None, None],
-                    [None; 3],
-                )
-            });
-            opening.into_iter().chain(rows).chain(closing).chain(search_end)
-        })
+    /// Describes what the accounts can lack beyond [`Self::LIMITS`].
+    pub fn list_gaps(&self) -> Vec<String> {
+        let gaps = self.accounts.iter().flat_map(|statement| {
+            statement.list_gaps().into_iter().map(|gap| format!("Account {}: {gap}", statement.account))
+        });
+        self.list_common_gaps().into_iter().chain(gaps).collect()
     }
 }
 
 impl AccountStatement {
-    /// Returns what the balances count.
+    /// Returns what the balances are.
     pub fn describe_balances(&self) -> &'static str {
         match self {
-            Self { opened_ms: None, .. } => "never used",
-            Self { has_all_subaccounts: true, .. } => "complete",
-            Self { opening_balance: Some(_), .. } => "active subaccounts",
             Self { opening_balance: None, .. } => "unknown",
+            Self { has_confirmed_balances: false, .. } => "unconfirmed",
+            Self { may_include_seized_money: true, .. } => "lower bound before earlier seizures",
+            Self { has_all_subaccounts: false, .. } => "lower bound of active subaccounts",
+            _ => "lower bound",
         }
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::TracingTargets;
-    use septet_ledger::Recipients;
+    /// Adds up the rows.
+    pub fn compute_totals(&self) -> StatementTotals {
+        let mut totals = StatementTotals::default();
+        for row in &self.rows {
+            *match row.kind.get_sign() {
+                _ if row.is_uncounted => &mut totals.uncounted_credit,
+                _ if row.kind == StatementRowKind::EarlierFunds => &mut totals.earlier_funds,
+                1 => &mut totals.credit,
+                -1 => &mut totals.debit,
+                _ => continue,
+            } += u128::from(row.amount);
+        }
+        totals
+    }
 
-    #[test]
-    fn reports_the_end_of_the_search_for_its_account_only() {
-        let accounts = [1, 2].map(|number: u64| AccountId(number.into()));
-        let recipients = Recipients { banks: Default::default(), court_key: None };
-        let scope = StatementScope { accounts: accounts.into(), start_ms: 0, end_ms: 1, recipients };
-        let targets = TracingTargets { group_index: 0, months: Vec::new(), openings: BTreeMap::new() };
-        let mut trace = Trace::new(targets, Vec::new());
-        let reference = "P7-0000000A".parse().unwrap();
-        trace.search_ends.insert(accounts[1], SearchEnd { reference, time_ms: 86_400_000 });
-        let statement = Statement::decrypt(&scope, &trace, &Secrets::new()).unwrap();
-
-        let [gap] = statement.list_gaps().try_into().unwrap();
-        assert!(gap.contains(&format!("account {} has ended before P7-0000000A of 1970-01-02", accounts[1])), "{gap}");
-        let rows = Vec::from_iter(statement.list_cells(&septet_fixtures::create_genesis(None).currency));
-        assert_eq!(rows.len(), 5);
-        assert_eq!([&rows[4][0], &rows[4][2]], [&Cell::from_text(accounts[1]), &Cell::from_text(reference)]);
+    /// Describes what only this account can lack.
+    pub(super) fn list_gaps(&self) -> Vec<String> {
+        let is_known = self.opening_balance.is_some();
+        let conditional_gaps = [
+            (
+                self.may_use_first_circuit,
+                "It may have used a wallet of version 0.3.0 or earlier, whose payments have no tracing tag. The rows lack \
+                 what such a wallet has paid or was paid, and the balances lack what it holds.",
+            ),
+            (
+                !self.has_all_subaccounts,
+                "Its balances omit each subaccount that had no operation from the month before the period to its end.",
+            ),
+            (
+                is_known && self.may_include_seized_money,
+                "Its balances still include the money of an earlier seizure if its wallet had not burned that.",
+            ),
+            (
+                is_known && !self.has_confirmed_balances,
+                "Fewer than three banks have attested its balances, so this bundle does not prove them or the earlier funds.",
+            ),
+        ];
+        let search_end = self.search_end.map(|SearchEnd { reference, time_ms }| {
+            format!(
+                "The accounts made too many operations after the period, so its search has ended before {reference} of \
+                 {}. Its rows can lack incoming payments that it absorbed from then on. The payers' statements have those.",
+                format_time(time_ms)
+            )
+        });
+        let gaps = conditional_gaps.into_iter().filter(|(is_present, _)| *is_present).map(|(_, gap)| gap.into());
+        gaps.chain(search_end).collect()
     }
 }

@@ -2,20 +2,20 @@
 
 use crate::VerifiedOrder;
 use crate::chunk::{JudgedChunk, combine_quorum};
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{
-    AccountId, Amount, BankId, Digest, EscrowCiphertext, EscrowPoint, FieldElement, LedgerId, Month, OrderId, QUORUM,
-    Subaccount, TracingKey, hash_value,
+    AccountId, Amount, BankId, Digest, EscrowCiphertext, EscrowKeystream, EscrowPlaintext, EscrowPoint, FieldElement,
+    LedgerId, Month, OrderId, QUORUM, Subaccount, TracingKey, hash_value,
 };
 use septet_escrow::{
     CHUNK_SIZE, ChunkError, ChunkHeader, ChunkTargets, ResultSecretKey, SealedChunk, SignedShareChunk, VerifiedShares,
 };
 use septet_ledger::view::CertifiedMonthKeys;
-use septet_ledger::{PaymentReference, derive_month_id};
+use septet_ledger::{PaymentReference, StatementScope, derive_month_id};
 use septet_messages::custodian::TraceChunkId;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 /// The tracing keys of one month, by account.
@@ -71,7 +71,7 @@ pub(super) enum Credit {
     Seizure(Amount),
 }
 
-/// An absorbed note that was created within the period.
+/// A note, with the entry that created it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct TracedNote {
     pub reference: PaymentReference,
@@ -110,6 +110,30 @@ pub struct SearchEnd {
     pub time_ms: u64,
 }
 
+/// What a trace has beyond the accounts' operations and the notes that those absorb.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(super) struct Supplement {
+    /// The notes of the period that no traced operation absorbs, and the earlier ones that are certainly unspent at its
+    /// end. They are deposits and seizures' proceeds, and in a balance inquiry also a held account's payments to itself.
+    pub unabsorbed_notes: Vec<(AccountId, TracedNote)>,
+    /// What was seized in the traced months before the period, and not burned before it.
+    pub unburned_amounts: BTreeMap<AccountId, Amount>,
+    /// The accounts with a still earlier seizure, whose burn the trace cannot find.
+    pub earlier_seized_accounts: BTreeSet<AccountId>,
+    /// The accounts that could pay with the first circuit within the period.
+    pub first_circuit_accounts: BTreeSet<AccountId>,
+}
+
+/// The fields of a [`Trace`] of release 0.4.0.
+pub(super) type TraceV1 = (
+    TracingTargets,
+    Vec<TracedState>,
+    Vec<TracedOperation>,
+    Vec<(AccountId, TracedNote)>,
+    Vec<TracedSeizure>,
+    BTreeMap<AccountId, SearchEnd>,
+);
+
 /// All ciphertexts that an order discloses of one group of accounts, each list in ledger order. It has no secret.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Trace {
@@ -122,6 +146,16 @@ pub struct Trace {
     pub(super) seizures: Vec<TracedSeizure>,
     /// The accounts of which `late_notes` can lack some.
     pub(super) search_ends: BTreeMap<AccountId, SearchEnd>,
+    /// Only a trace of release 0.4.0 has none.
+    pub(super) supplement: Option<Supplement>,
+}
+
+/// The states whose balances one chunk decrypts.
+#[derive(Clone, Debug)]
+pub struct BalanceChunk {
+    /// The chunk.
+    pub id: TraceChunkId,
+    states: Vec<TracedState>,
 }
 
 /// Points that a custodian multiplies by its share of one key.
@@ -154,6 +188,13 @@ impl TracingTargets {
         self.months == months
     }
 
+    /// Returns whether the months have every operation of `account` before the period of `scope`.
+    pub(super) fn has_all_operations(&self, account: &AccountId, scope: &StatementScope) -> bool {
+        self.openings.get(account).is_none_or(|opening| {
+            opening.time_ms >= scope.start_ms || self.months.first().is_some_and(|month| *month <= opening.month)
+        })
+    }
+
     /// Lists the months that have a chunk.
     pub fn list_months(&self) -> impl Iterator<Item = Month> {
         self.months.iter().copied().filter(|month| self.list_openings(*month).next().is_some())
@@ -180,7 +221,16 @@ impl Trace {
     /// Returns the trace of accounts that have no operation from the period's start on.
     pub(super) fn new(targets: TracingTargets, initial_states: Vec<TracedState>) -> Self {
         let (operations, late_notes, seizures, search_ends) = Default::default();
-        Self { targets, initial_states, operations, late_notes, seizures, search_ends }
+        Self { targets, initial_states, operations, late_notes, seizures, search_ends, supplement: None }
+    }
+
+    pub(super) fn from_version_1(fields: TraceV1) -> Self {
+        let (targets, initial_states, operations, late_notes, seizures, search_ends) = fields;
+        Self { targets, initial_states, operations, late_notes, seizures, search_ends, supplement: None }
+    }
+
+    pub(super) fn get_unabsorbed_notes(&self) -> &[(AccountId, TracedNote)] {
+        self.supplement.as_ref().map_or(&[], |supplement| &supplement.unabsorbed_notes)
     }
 
     /// Returns where the search for late notes has ended, for each account whose operations it has not all read.
@@ -190,7 +240,12 @@ impl Trace {
 
     /// Returns the digest by which a custodian attests that its own ledger gives this trace for `order_id`.
     pub fn compute_attestation_digest(&self, order_id: OrderId) -> Digest {
-        hash_value("septet/trace-attestation/v1", &(order_id, self))
+        let Self { targets, initial_states, operations, late_notes, seizures, search_ends, supplement } = self;
+        if supplement.is_some() {
+            return hash_value("septet/trace-attestation/v2", &(order_id, self));
+        }
+        let fields = (targets, initial_states, operations, late_notes, seizures, search_ends);
+        hash_value("septet/trace-attestation/v1", &(order_id, fields))
     }
 
     /// Lists the states whose balances are decrypted.
@@ -199,7 +254,7 @@ impl Trace {
     }
 
     /// Lists the escrows that are decrypted: for each operation those of its notes and then its own, and then those of
-    /// the late notes.
+    /// the late and the unabsorbed notes.
     pub(super) fn list_escrows(&self) -> Vec<EscrowCiphertext> {
         let get_escrow =
             |note: &TracedNote| if let Credit::Payment(escrow) = &note.credit { Some(**escrow) } else { None };
@@ -210,33 +265,77 @@ impl Trace {
                 escrows.push(EscrowCiphertext { ephemeral_key: state.ephemeral_key, elements: *escrow_elements });
             }
         }
-        escrows.extend(self.late_notes.iter().filter_map(|(_, note)| get_escrow(note)));
+        let other_notes = self.late_notes.iter().chain(self.get_unabsorbed_notes());
+        escrows.extend(other_notes.filter_map(|(_, note)| get_escrow(note)));
         escrows
+    }
+
+    /// Lists the states of each chunk of balances, in the order of their ids.
+    pub fn list_balance_chunks(&self) -> Vec<BalanceChunk> {
+        let mut states_by_month = BTreeMap::<_, Vec<_>>::new();
+        self.list_states().for_each(|state| states_by_month.entry(state.month).or_default().push(state.clone()));
+        let chunks = states_by_month.iter().flat_map(|(&month, states)| {
+            (0..).map(move |index| TraceChunkId::Balances(month, index)).zip(states.chunks(CHUNK_SIZE))
+        });
+        chunks.map(|(id, states)| BalanceChunk { id, states: states.to_vec() }).collect()
     }
 
     /// Lists the chunks that decrypt the balances and the escrows, in the order of their ids.
     pub fn list_chunks(&self) -> Vec<TraceChunk> {
-        let mut points_by_month = BTreeMap::<_, Vec<_>>::new();
-        self.list_states().for_each(|state| points_by_month.entry(state.month).or_default().push(state.ephemeral_key));
-        let escrow_points = Vec::from_iter(self.list_escrows().iter().map(|escrow| escrow.ephemeral_key));
-        let balance_chunks = points_by_month.iter().flat_map(|(&month, points)| {
-            (0..).map(move |index| TraceChunkId::Balances(month, index)).zip(points.chunks(CHUNK_SIZE))
+        let balance_chunks = self.list_balance_chunks().into_iter().filter_map(|BalanceChunk { id, states }| {
+            self.targets.build_chunk(id, &Vec::from_iter(states.iter().map(|state| state.ephemeral_key)))
         });
+        let escrow_points = Vec::from_iter(self.list_escrows().iter().map(|escrow| escrow.ephemeral_key));
         let escrow_chunks = (0..).map(TraceChunkId::Escrows).zip(escrow_points.chunks(CHUNK_SIZE));
-        balance_chunks.chain(escrow_chunks).filter_map(|(id, points)| self.targets.build_chunk(id, points)).collect()
+        balance_chunks.chain(escrow_chunks.filter_map(|(id, points)| self.targets.build_chunk(id, points))).collect()
     }
 
-    /// Returns the balances of the initial states, and then those after each operation.
-    pub(super) fn decrypt_balances(&self, secrets: &Secrets) -> Result<Vec<Amount>> {
-        let (keys, mut used_counts) = (self.targets.derive_all_keys(secrets), BTreeMap::<Month, usize>::new());
-        let decrypt_balance = |TracedState { account, month, balance_ciphertext, .. }: &TracedState| {
+    /// Returns the balances of each of [`Self::list_balance_chunks`].
+    pub(super) fn decrypt_balances(&self, secrets: &Secrets) -> Result<Vec<Vec<Amount>>> {
+        let keys = self.targets.derive_all_keys(secrets);
+        self.list_balance_chunks().iter().map(|chunk| chunk.decrypt_balances(&keys, &secrets[&chunk.id])).collect()
+    }
+
+    /// Returns those of `balances` that belong to the initial states, and then those after each operation.
+    pub(super) fn order_balances(&self, balances: &[Vec<Amount>]) -> Result<Vec<Amount>> {
+        let (chunks, mut balances_by_month) = (self.list_balance_chunks(), BTreeMap::<_, VecDeque<_>>::new());
+        let expected_counts = chunks.iter().map(|chunk| chunk.states.len());
+        ensure!(balances.iter().map(Vec::len).eq(expected_counts), "the states and the balances differ in number");
+        for (chunk, balances) in chunks.iter().zip(balances) {
+            balances_by_month.entry(chunk.states[0].month).or_default().extend(balances.iter().copied());
+        }
+        Ok(self.list_states().filter_map(|state| balances_by_month.get_mut(&state.month)?.pop_front()).collect())
+    }
+
+    /// Returns the plaintexts of [`Self::list_escrows`].
+    pub(super) fn decrypt_escrows(&self, secrets: &Secrets) -> Result<Vec<EscrowPlaintext>> {
+        let secrets = secrets.range(TraceChunkId::Escrows(0)..).flat_map(|(_, secrets)| secrets);
+        let keystreams = EscrowKeystream::derive_many(&Vec::from_iter(secrets.map(|secret| secret.to_affine())));
+        let escrows = self.list_escrows();
+        let plaintexts = escrows.iter().zip(keystreams).map(|(escrow, keystream)| keystream.decrypt(escrow));
+        plaintexts.collect::<Result<_, _>>().context("a payment was committed with a forged proof")
+    }
+}
+
+impl BalanceChunk {
+    /// Decrypts each state with its element of `secrets`, which needs no proof: finding another point that gives a value
+    /// of 64 bits takes about 2^190 hashes.
+    pub fn decrypt_balances(
+        &self,
+        keys: &BTreeMap<Month, MonthTracingKeys>,
+        secrets: &[EscrowPoint],
+    ) -> Result<Vec<Amount>> {
+        ensure!(secrets.len() == self.states.len(), "{} secrets, expected {}", secrets.len(), self.states.len());
+        let decrypt_balance = |(TracedState { account, month, balance_ciphertext, .. }, secret): (&TracedState, _)| {
             let key = keys.get(month).and_then(|keys| keys.get(account)).context("a state has no tracing key")?;
-            let index = used_counts.entry(*month).or_default();
-            let secret = &secrets[&TraceChunkId::Balances(*month, (*index / CHUNK_SIZE) as u32)][*index % CHUNK_SIZE];
-            *index += 1;
             key.decrypt_balance(secret, *balance_ciphertext).with_context(|| format!("a state of {account} is invalid"))
         };
-        self.list_states().map(decrypt_balance).collect()
+        self.states.iter().zip(secrets).map(decrypt_balance).collect()
+    }
+
+    /// Returns the digest by which a custodian attests that the states of this chunk of the trace have `balances`.
+    pub fn compute_attestation_digest(&self, trace_digest: Digest, balances: &[Amount]) -> Digest {
+        hash_value("septet/balance-attestation/v1", &(trace_digest, self.id, balances))
     }
 }
 

@@ -1,22 +1,24 @@
 //! Reads the [`Trace`] of an order from a bank's own ledger. The result depends only on entries before the order.
 //!
 //! Every entry is verified against a certified checkpoint. The validator is trusted only for the absence of a key from
-//! its index, and for the entry to which a position of the note tree belongs.
+//! its index, and for the entry to which a position of the note tree belongs, for the lists of public notes and orders, and
+//! for the start of a hold.
 
 use super::tags::{Chain, ChainPrefix};
 use super::trace::{
     Credit, Debit, MonthTracingKeys, Opening, SearchEnd, Trace, TracedNote, TracedOperation, TracedState,
     TracingTargets,
 };
+use super::unabsorbed::AccountActivity;
 use crate::collector::run_on_pool;
 use crate::order::verify_entries;
 use crate::{LedgerSource, VerifiedOrder};
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use septet_crypto::{Month, Subaccount};
+use septet_crypto::{AccountId, Month, Subaccount};
 use septet_ledger::view::{
-    CountEntriesBefore, FindLeafOrigins, FindOpenings, GetEntries, GetFirstNotePosition, LeafOrigin, MonthSchedule,
-    ProvenEntry, TypedQuery,
+    CountEntriesBefore, FindHolds, FindLeafOrigins, FindOpenings, GetEntries, GetFirstNotePosition, LeafOrigin,
+    MonthSchedule, ProvenEntry, TypedQuery,
 };
 use septet_ledger::{
     AccountKind, BankAction, MAX_STATEMENT_ACCOUNTS, Operation, OrderEffect, ProvenBody, Sequence, SignedAction,
@@ -35,7 +37,7 @@ pub const MAX_TRACED_OPERATIONS: u64 = 500_000;
 /// This many sweeps fit in one answer, which a validator reads from its archive within the timeout of a query.
 const PAGE_SIZE: usize = 2_048;
 /// A validator reads its archive for four queries at once, and a bank's console and custodian trace at the same time.
-const CONCURRENT_PAGE_COUNT: usize = 2;
+pub(super) const CONCURRENT_PAGE_COUNT: usize = 2;
 const QUERY_ATTEMPT_COUNT: u32 = 5;
 const QUERY_RETRY_DELAY: Duration = Duration::from_millis(500);
 
@@ -65,19 +67,39 @@ pub struct Tracer<'a, E, L> {
     pub ledger: &'a L,
     /// The order.
     pub order: &'a Arc<VerifiedOrder>,
-    /// Most operations after the period that are searched for its notes. Banks attest one trace only if they all use
-    /// [`MAX_TRACED_OPERATIONS`].
+    /// Most operations after the period that are searched for its notes, and most that are read of one account before it.
+    /// Banks attest one trace only if they all use [`MAX_TRACED_OPERATIONS`].
     pub max_later_operations: u64,
 }
 
 /// An operation, with the positions of the notes that it absorbs.
-type Absorption = (TracedOperation, Vec<u64>);
+pub(super) type Absorption = (TracedOperation, Vec<u64>);
+/// The cutoff of each account that has been held without interruption from before a balance order until now.
+pub type HoldStarts = BTreeMap<AccountId, Sequence>;
 
 impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
+    fn get_accounts(&self, group_index: u32) -> &[AccountId] {
+        self.order.get_traced_accounts().chunks(MAX_STATEMENT_ACCOUNTS).nth(group_index as usize).unwrap_or_default()
+    }
+
+    /// Finds the held accounts of a balance order's group. A later answer differs only by lacking released accounts, so
+    /// its length identifies it.
+    pub async fn find_hold_starts(&self, group_index: u32) -> Result<HoldStarts> {
+        if self.order.get_statement_scope().is_some() {
+            return Ok(HoldStarts::new());
+        }
+        let (accounts, order_sequence) = (self.get_accounts(group_index), self.order.get_entry().sequence);
+        let holds = self.query(FindHolds(accounts.to_vec())).await?.accounts;
+        let starts = accounts.iter().zip(holds).filter_map(|(&account, holds)| Some((account, holds?.held_since)));
+        Ok(starts.filter(|(_, held_since)| *held_since < order_sequence).collect())
+    }
+
     /// Finds the tracing points of the accounts with `group_index`, or returns `None` if the order has no such group.
     pub async fn find_targets(&self, group_index: u32, months: Vec<Month>) -> Result<Option<TracingTargets>> {
-        let accounts = self.order.get_traced_accounts();
-        let Some(accounts) = accounts.chunks(MAX_STATEMENT_ACCOUNTS).nth(group_index as usize) else { return Ok(None) };
+        let accounts = self.get_accounts(group_index);
+        if accounts.is_empty() {
+            return Ok(None);
+        }
         let sequences = self.query_list(FindOpenings(accounts.to_vec()), accounts.len()).await?;
         let order_sequence = self.order.get_entry().sequence;
         let items = sequences
@@ -99,6 +121,7 @@ impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
         &self,
         targets: TracingTargets,
         keys: &BTreeMap<Month, MonthTracingKeys>,
+        hold_starts: &HoldStarts,
     ) -> Result<Trace> {
         let order_sequence = self.order.get_entry().sequence;
         let chains = list_chains(keys);
@@ -125,18 +148,47 @@ impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
         let initial_operations = self.read_entries(last_operations.into_values().collect(), read_operation).await?;
         let initial_states = initial_operations.into_iter().map(|(operation, _)| operation.state).collect();
         let mut trace = Trace::new(targets, initial_states);
-        let Some(scope) = scope else { return Ok(trace) };
-
-        let period_prefixes = self.find_prefixes(&chains, period.end).await?;
-        let indexes = select_indexes(&earlier_prefixes, &period_prefixes, &prefixes, self.max_later_operations)?;
-        let first_unread = indexes.iter().zip(&prefixes).map(|(read, all)| read.end..all.length.min(read.end + 1));
-        for (TracedOperation { reference, time_ms, state, .. }, _) in
-            self.read_chains(&chains, first_unread.collect()).await?
-        {
-            trace.search_ends.entry(state.account).or_insert(SearchEnd { reference, time_ms });
+        let create_activity = |&account: &AccountId| {
+            (account, AccountActivity { held_since: hold_starts.get(&account).copied(), ..AccountActivity::default() })
+        };
+        let mut activities =
+            BTreeMap::from_iter(self.get_accounts(trace.targets.group_index).iter().map(create_activity));
+        for (chain, prefix) in chains.iter().zip(&earlier_prefixes).filter(|(_, prefix)| prefix.length > 0) {
+            let activity = activities.entry(chain.account).or_default();
+            activity.chains.push(chain.clone());
+            activity.prefixes.push(*prefix);
         }
-        let absorptions = self.read_chains(&chains, indexes).await?;
-        let notes = self.read_notes(&absorptions, &period).await?;
+        match scope {
+            Some(scope) if scope.start_ms > self.order.get_entry().time_ms => activities.clear(),
+            Some(scope) => {
+                let period_prefixes = self.find_prefixes(&chains, period.end).await?;
+                let indexes =
+                    select_indexes(&earlier_prefixes, &period_prefixes, &prefixes, self.max_later_operations)?;
+                let first_unread =
+                    indexes.iter().zip(&prefixes).map(|(read, all)| read.end..all.length.min(read.end + 1));
+                for (TracedOperation { reference, time_ms, state, .. }, _) in
+                    self.read_chains(&chains, first_unread.collect()).await?
+                {
+                    trace.search_ends.entry(state.account).or_insert(SearchEnd { reference, time_ms });
+                }
+                let absorptions = self.read_chains(&chains, indexes).await?;
+                self.add_period(&mut trace, &mut activities, (scope, &period), absorptions).await?;
+            }
+            None => {}
+        }
+        trace.supplement = Some(self.find_supplement(activities, period).await?);
+        Ok(trace)
+    }
+
+    /// Adds a statement's operations, notes and seizures. `absorptions` are those from the period's start on.
+    async fn add_period(
+        &self,
+        trace: &mut Trace,
+        activities: &mut BTreeMap<AccountId, AccountActivity>,
+        (scope, period): (&StatementScope, &Range<Sequence>),
+        absorptions: Vec<Absorption>,
+    ) -> Result<()> {
+        let notes = self.read_notes(&absorptions, period).await?;
         let times_ms = scope.start_ms..scope.end_ms;
         for (mut operation, positions) in absorptions {
             let own_notes = Vec::from_iter(positions.iter().filter_map(|position| notes.get(position).cloned()));
@@ -144,24 +196,44 @@ impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
             let mut times =
                 own_notes.iter().map(|note| note.time_ms).chain(is_within_period.then_some(operation.time_ms));
             ensure!(times.all(|time_ms| times_ms.contains(&time_ms)), "the validator's bounds of the period are wrong");
+            let activity = activities.entry(operation.state.account).or_default();
             if is_within_period {
                 operation.has_undisclosed_notes = own_notes.len() < positions.len();
                 trace.operations.push(TracedOperation { notes: own_notes, ..operation });
+                activity.period_positions.extend(positions);
             } else {
                 trace.late_notes.extend(own_notes.into_iter().map(|note| (operation.state.account, note)));
+                activity.later_positions.extend(positions);
             }
         }
-        trace.seizures = self.read_seizures(scope, &period).await?;
-        Ok(trace)
+        for seizure in self.read_seizures(scope, period.end).await? {
+            if period.contains(&seizure.reference.sequence) {
+                trace.seizures.push(seizure);
+            } else {
+                activities.entry(seizure.account).or_default().earlier_seizures.push(seizure);
+            }
+        }
+        // Anchors begin at multiples of 100 ms, so none before this time has a note of this entry or a later one.
+        let first_traced_sequence = self.find_boundary(scope.compute_traced_times().start).await?;
+        for (account, activity) in activities {
+            if !trace.targets.has_all_operations(account, scope) {
+                activity.first_traced_sequence = first_traced_sequence.0;
+            }
+        }
+        Ok(())
     }
 
     /// Returns the first entry that is at `time_ms` or later, or the order's if that is earlier.
     async fn find_boundary(&self, time_ms: u64) -> Result<Sequence> {
-        Ok(Sequence(self.query(CountEntriesBefore(time_ms)).await?).min(self.order.get_entry().sequence))
+        let entry = self.order.get_entry();
+        if time_ms > entry.time_ms {
+            return Ok(entry.sequence);
+        }
+        Ok(Sequence(self.query(CountEntriesBefore(time_ms)).await?).min(entry.sequence))
     }
 
     /// Reads the operations of each chain that have its element of `indexes`.
-    async fn read_chains(&self, chains: &[Chain], indexes: Vec<Range<u64>>) -> Result<Vec<Absorption>> {
+    pub(super) async fn read_chains(&self, chains: &[Chain], indexes: Vec<Range<u64>>) -> Result<Vec<Absorption>> {
         let operations =
             chains.iter().zip(indexes).flat_map(|(chain, indexes)| indexes.map(move |index| (chain, index)));
         let operations = Vec::from_iter(operations);
@@ -181,17 +253,10 @@ impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
         let bounds =
             self.query(GetFirstNotePosition(period.start)).await?..self.query(GetFirstNotePosition(period.end)).await?;
         let positions = absorptions.iter().flat_map(|(_, positions)| positions.iter().copied());
-        let mut positions = Vec::from_iter(positions.filter(|position| bounds.contains(position)));
+        let positions = Vec::from_iter(positions.filter(|position| bounds.contains(position)));
         check_count(positions.len() as u64)?;
-        positions.sort_unstable();
-        let queries = Vec::from_iter(
-            positions.chunks(PAGE_SIZE).map(|page| self.query_list(FindLeafOrigins(page.to_vec()), page.len())),
-        );
-        let origins: Vec<LeafOrigin> = stream::iter(queries).buffered(CONCURRENT_PAGE_COUNT).try_concat().await?;
-        let items = origins
-            .into_iter()
-            .zip(positions)
-            .map(|(origin, position)| (origin.sequence, (position, origin.output_index)));
+        let origins = self.find_origins(positions).await?.into_iter();
+        let items = origins.map(|(position, origin)| (origin.sequence, (position, origin.output_index)));
         let read_note = |(position, output_index), ProvenEntry { entry, operation, .. }| {
             let credit = find_credit(&operation, output_index);
             Ok(credit.map(|credit| {
@@ -201,8 +266,17 @@ impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
         Ok(self.read_entries(items.collect(), read_note).await?.into_iter().collect())
     }
 
+    pub(super) async fn find_origins(&self, mut positions: Vec<u64>) -> Result<Vec<(u64, LeafOrigin)>> {
+        positions.sort_unstable();
+        let queries = Vec::from_iter(
+            positions.chunks(PAGE_SIZE).map(|page| self.query_list(FindLeafOrigins(page.to_vec()), page.len())),
+        );
+        let origins: Vec<LeafOrigin> = stream::iter(queries).buffered(CONCURRENT_PAGE_COUNT).try_concat().await?;
+        Ok(positions.into_iter().zip(origins).collect())
+    }
+
     /// Reads and verifies the entry of each item, and returns the results of `convert` in ledger order.
-    async fn read_entries<I: Send + 'static, T: Send + 'static>(
+    pub(super) async fn read_entries<I: Send + 'static, T: Send + 'static>(
         &self,
         mut items: Vec<(Sequence, I)>,
         convert: fn(I, ProvenEntry) -> Result<Option<T>>,
@@ -260,7 +334,7 @@ impl<E: Environment, L: LedgerSource> Tracer<'_, E, L> {
     }
 }
 
-fn check_count(count: u64) -> Result<(), TooManyOperations> {
+pub(super) fn check_count(count: u64) -> Result<(), TooManyOperations> {
     if count <= MAX_TRACED_OPERATIONS { Ok(()) } else { Err(TooManyOperations(count)) }
 }
 
@@ -346,7 +420,7 @@ fn read_transition<const NOTE_COUNT: usize, const ELEMENT_COUNT: usize>(
 }
 
 /// Returns the origin of output `output_index` of `operation`, unless it is a registration's note or a change.
-fn find_credit(operation: &Operation, output_index: u64) -> Option<Credit> {
+pub(super) fn find_credit(operation: &Operation, output_index: u64) -> Option<Credit> {
     match operation {
         Operation::Bank(SignedAction { bank, action: BankAction::Deposit(deposit), .. }) => {
             Some(Credit::Deposit(*bank, deposit.amount))

@@ -37,7 +37,7 @@ pub use keys::{BadDealer, CompletedEpoch, KeyState, OpenEpoch};
 pub(crate) use month_keys::combine_month_hashes;
 pub use month_keys::{MONTH_GENERATION_INTERVAL_MS, MONTHS_AHEAD, MonthKeys, MonthSharing, combine_key_hashes};
 pub use month_schedule::{MonthSchedule, ScheduledMonth};
-pub use preparation::{Verification, list_outputs};
+pub use preparation::{Verification, get_public_note, list_outputs};
 pub use proven_rules::PaymentProbe;
 pub(crate) use state::require;
 pub use state::{Blame, LedgerState, OrderSummary, PublicParameters};

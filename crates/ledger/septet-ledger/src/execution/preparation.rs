@@ -115,7 +115,8 @@ fn get_seizure_recipient(operation: &Operation) -> Option<&AccountId> {
     if let OrderAction::Seize { recipient, .. } = &order.content.action { Some(recipient) } else { None }
 }
 
-fn get_public_note(operation: &Operation) -> Option<Note> {
+/// Returns the note of a registration, a deposit or a seizure's proceeds.
+pub fn get_public_note(operation: &Operation) -> Option<Note> {
     if let &Operation::Effect(OrderEffect::Credit { recipient, amount, .. }) = operation {
         return Some(Note::for_deposit(recipient, amount));
     }

@@ -25,6 +25,7 @@ pub struct LeafOrigin {
     pub output_index: u64,
 }
 
-/// Asks for the number of entries whose block time is before this Unix time in milliseconds.
+/// Asks for the number of entries whose block time is before this Unix time in milliseconds. The certified ledger must have
+/// reached that time, so that all banks give one answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CountEntriesBefore(pub u64);

@@ -167,7 +167,7 @@ impl VerifyOptions {
         let (genesis, progress) = (committees.get_genesis(), output.start_progress("Verifying", None));
         let verified =
             StatementBundle::from_bytes(&std::fs::read(&self.bundle)?).and_then(|bundle| bundle.verify(committees));
-        let VerifiedStatement { order, statement, attesting_banks, cheating_banks } =
+        let VerifiedStatement { order, statement, attesting_banks, balance_attesting_banks, cheating_banks } =
             verified.context(create_evidence_error(&self.bundle))?;
         drop(progress);
         if let Some(path) = &self.rows {
@@ -180,16 +180,21 @@ impl VerifyOptions {
         let text = format!(
             "The evidence is valid: it decrypts to {row_count} rows of {} accounts.{details}\n\
              Period:                from {} until {}\n\
-             Attested as complete:  by banks {}\n\
-             What the statement cannot contain:\n- {}",
+             Operations attested:   by banks {}\n\
+             Balances decrypted:    {}\n\
+             What the statement can lack:\n- {}",
             statement.accounts.len(),
             format_time(scope.start_ms),
             format_time(scope.end_ms),
             format_banks(&attesting_banks),
+            balance_attesting_banks.as_ref().map_or("by the court's key or from this file's shares".into(), |banks| {
+                format!("by banks {}", format_banks(banks))
+            }),
             gaps.iter().map(String::as_str).chain(Statement::LIMITS.iter().copied()).collect::<Vec<_>>().join("\n- "),
         );
         (value["start_ms"], value["end_ms"]) = (scope.start_ms.into(), scope.end_ms.into());
         value["attesting_banks"] = serde_json::json!(attesting_banks);
+        value["balance_attesting_banks"] = serde_json::json!(balance_attesting_banks);
         value["gaps"] = gaps.into();
         output.print(&value, text)
     }

@@ -96,21 +96,21 @@ fn format_person_result(result: &PersonResult) -> String {
 }
 
 fn format_summaries(page: &StatementPage, currency: &Currency) -> String {
-    let format_amount = |amount: Option<u128>| amount.map_or("unknown".into(), |amount| currency.format_amount(amount));
     let rows = page.accounts.iter().map(|summary| {
-        let amounts =
-            [summary.opening_balance, Some(summary.credit_total), Some(summary.debit_total), summary.closing_balance];
-        let [opening, received, paid, closing] = amounts.map(format_amount);
+        let [opening, received, paid, closing] = summary.describe_amounts(|amount| currency.format_amount(amount));
         [summary.account.to_string(), opening, received, paid, closing, summary.coverage.clone()]
     });
     let table = format_table(["ACCOUNT", "OPENING", "RECEIVED", "PAID", "CLOSING", "BALANCES"], rows);
     let banks = Vec::from_iter(page.attesting_banks.iter().map(ToString::to_string)).join(", ");
-    let completeness = [vec![format!("Attested as complete by banks {banks}.")], page.gaps.clone()].concat();
-    format!("{}\n\n{}\n\n", table.trim_end(), completeness.join("\n"))
+    let omissions = [&page.gaps[..], &page.limits].concat().join("\n- ");
+    format!(
+        "{}\n\nOperations attested by banks {banks}. What the statement can lack:\n- {omissions}\n\n",
+        table.trim_end()
+    )
 }
 
 fn format_statement_rows(page: &StatementPage, currency: &Currency) -> String {
-    let header = ["ACCOUNT", "TIME", "REFERENCE", "KIND", "COUNTERPARTY", "AMOUNT", "BALANCE"];
+    let header = ["ACCOUNT", "TIME", "REFERENCE", "KIND", "COUNTERPARTY", "AMOUNT", "BALANCE, AT LEAST", "NOTE"];
     format_page(&page.rows, header, |AccountRow { account, row }| {
         let counterparty = row.counterparty.map(|id| id.to_string()).or(row.bank.map(|bank| format!("bank {bank}")));
         [
@@ -121,6 +121,7 @@ fn format_statement_rows(page: &StatementPage, currency: &Currency) -> String {
             counterparty.unwrap_or_default(),
             currency.format_amount(row.amount),
             row.balance.map(|balance| currency.format_amount(balance)).unwrap_or_default(),
+            row.describe_missing_effect().unwrap_or_default().into(),
         ]
     })
 }

@@ -1,12 +1,14 @@
 //! The results of statement orders. The console stores the rows and the bundle, both under its storage key.
 
-use std::{sync::Arc, time::Duration};
+use std::{io, sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_runtime::Supervisor as _;
 use parking_lot::Mutex;
 use septet_crypto::{AccountId, BANK_COUNT, BankId, OrderId};
-use septet_evidence::{CollectedStatement, Recipient, Statement, TooManyOperations};
+use septet_evidence::{
+    CollectedStatement, Recipient, Statement, StatementBundle, TooManyOperations, VerifiedStatement,
+};
 use septet_ledger::{Currency, OrderKind};
 use tokio::task::block_in_place;
 
@@ -23,7 +25,7 @@ use crate::{
 /// An officer waits for a court's package, so its collection fails after this time.
 const COURT_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// A statement with the banks that attest that it is complete.
+/// A statement with the banks that attest its operations.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct StatementResult {
     pub statement: Statement,
@@ -51,6 +53,7 @@ impl StatementResult {
             accounts: self.statement.accounts.iter().map(AccountSummary::new).collect(),
             attesting_banks: self.attesting_banks.clone(),
             gaps: self.statement.list_gaps(),
+            limits: Statement::LIMITS.iter().map(|&limit| limit.into()).collect(),
             rows: pattern.check_page(Page { items: items.collect(), total_count: rows.len() })?,
         })
     }
@@ -61,8 +64,19 @@ impl StatementResult {
     }
 }
 
-/// The content of the rows file: the result, or the cause for which the order has none.
-type StoredStatement = Result<StatementResult, String>;
+/// The content of the rows file.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum StoredStatement {
+    /// The cause for which the order has no result.
+    Failure(String),
+    /// The rows of release 0.4.0, which called their balances complete. The stored bundle gives the result instead.
+    Version1(#[borsh(deserialize_with = "skip_remainder")] ()),
+    Version2(StatementResult),
+}
+
+fn skip_remainder(reader: &mut impl io::Read) -> io::Result<()> {
+    io::copy(reader, &mut io::sink()).map(drop)
+}
 
 impl Results {
     pub(super) async fn collect_statement(self: &Arc<Self>, order_id: OrderId) -> Result<()> {
@@ -79,15 +93,18 @@ impl Results {
             shares: [ShareStatus::Missing; BANK_COUNT],
             failure: None,
         };
-        let (stored, bundle): (StoredStatement, _) = match collected {
+        let (stored, bundle) = match collected {
             Ok(CollectedStatement { statement, bundle, summary }) => {
                 (progress.row_count, progress.decrypted_ms) = (statement.count_rows(), Some(get_time_ms()));
                 progress.shares = summary.banks.each_ref().map(classify_shares);
                 let attesting_banks = bundle.attestations.keys().copied().collect();
-                (Ok(StatementResult { statement, attesting_banks }), block_in_place(|| bundle.to_bytes()))
+                (
+                    StoredStatement::Version2(StatementResult { statement, attesting_banks }),
+                    block_in_place(|| bundle.to_bytes()),
+                )
             }
             Err(error) if error.is::<TooManyOperations>() => {
-                (Err(progress.failure.insert(error.to_string()).clone()), Vec::new())
+                (StoredStatement::Failure(progress.failure.insert(error.to_string()).clone()), Vec::new())
             }
             Err(error) => return Err(error.into()),
         };
@@ -111,8 +128,16 @@ impl Results {
     pub(super) fn load_statement(self: &Arc<Self>, order: &OrderRecord) -> Result<StatementResult> {
         require!(order.kind == OrderKind::Statement, NotFound, "an order of kind {} has no statement", order.kind);
         check_collected(order)?;
-        let stored: StoredStatement = self.read_result_file(order.order_id, ROWS_EXTENSION)?;
-        stored.map_err(|cause| ErrorCode::TooLarge.with_message(cause))
+        match self.read_result_file(order.order_id, ROWS_EXTENSION)? {
+            StoredStatement::Failure(cause) => Err(ErrorCode::TooLarge.with_message(cause)),
+            StoredStatement::Version1(()) => {
+                let bundle: Vec<u8> = self.read_result_file(order.order_id, SHARES_EXTENSION)?;
+                let VerifiedStatement { statement, attesting_banks, .. } =
+                    block_in_place(|| StatementBundle::from_bytes(&bundle)?.verify(&self.directory.committees))?;
+                Ok(StatementResult { statement, attesting_banks })
+            }
+            StoredStatement::Version2(result) => Ok(result),
+        }
     }
 
     pub(super) fn load_statement_bundle(self: &Arc<Self>, order: &OrderRecord) -> Result<Vec<u8>> {

@@ -2,13 +2,12 @@
 
 use maud::{Markup, html};
 use septet_crypto::{AccountId, OrderId};
-use septet_evidence::Statement;
 
 use super::render_result_actions;
 use crate::{
     Result,
     http::{Path, Query},
-    model::{AccountRow, AccountSummary, OrderRecord, PageQuery, StatementPage, StatementRowKind},
+    model::{AccountRow, AccountSummary, OrderRecord, PageQuery, StatementPage},
     service::Permission,
     time::format_time_with_seconds,
     web::{
@@ -21,7 +20,7 @@ use crate::{
 
 const SUMMARY_HEADINGS: &[&str] =
     &["Account", ">Opening balance", ">Received", ">Paid", ">Closing balance", "Balances"];
-const ROW_HEADINGS: &[&str] = &["Account", "Time", "Kind", "Counterparty", ">Amount", ">Balance"];
+const ROW_HEADINGS: &[&str] = &["Account", "Time", "Kind", "Counterparty", ">Amount", ">Balance, at least"];
 
 /// The cells of a statement's tables.
 struct StatementTables<'a> {
@@ -46,18 +45,12 @@ impl StatementTables<'_> {
     }
 
     fn render_summaries(&self, accounts: &[AccountSummary]) -> Markup {
-        let format_balance =
-            |balance: Option<u128>| balance.map_or("Unknown".into(), |balance| self.format_amount(balance));
         let render_cells = |summary: &AccountSummary| {
             html! {
                 td { (self.render_account(summary.account)) }
-                td.number { (format_balance(summary.opening_balance)) }
-                td.number {
-                    (self.format_amount(summary.credit_total))
-                    @if summary.late_credit_total > 0 { small { "and " (self.format_amount(summary.late_credit_total)) " absorbed later" } }
+                @for text in summary.describe_amounts(|amount| self.format_amount(amount)) {
+                    td.number.wrapped { (capitalize(&text)) }
                 }
-                td.number { (self.format_amount(summary.debit_total)) }
-                td.number { (format_balance(summary.closing_balance)) }
                 td { (capitalize(&summary.coverage)) }
             }
         };
@@ -71,19 +64,19 @@ impl StatementTables<'_> {
             td { (row.kind.get_label()) }
             td {
                 @if row.counterparty == Some(*account) {
-                    "Its own subaccount"
+                    "The account itself"
                 } @else if let Some(counterparty) = row.counterparty {
                     (self.render_account(counterparty))
                 } @else if let Some(bank) = row.bank {
                     (self.session.console.banks.get_bank_name_at(bank, Some(row.time_ms)))
                 }
             }
-            td.number { (if row.kind.is_credit() { "+" } else { "\u{2212}" }) (self.format_amount(row.amount)) }
-            td.number { @match row.balance {
-                Some(balance) => (self.format_amount(balance)),
-                None if row.kind == StatementRowKind::Seizure => small { "stays until it is burned" },
-                None => small { "absorbed after the period" },
-            } }
+            td.number.wrapped {
+                @match row.compute_change().signum() { 1 => "+", -1 => "\u{2212}", _ => {} }
+                (self.format_amount(row.amount))
+                @if let Some(cause) = row.describe_missing_effect() { small { (cause) } }
+            }
+            td.number { @if let Some(balance) = row.balance { (self.format_amount(balance)) } }
         }
     }
 }
@@ -94,12 +87,12 @@ fn render_completeness(session: &Session, order: &OrderRecord, page: &StatementP
     html! {
         h2 { "Completeness" }
         p {
-            "Each of these banks has searched its own ledger, and attests with its signature that the accounts have "
-            "exactly these operations in the period: " strong { (Vec::from_iter(names).join(", ")) } "."
+            "Each of these banks has searched its own ledger, and attests with its signature that it has "
+            "exactly these traceable operations of the accounts: " strong { (Vec::from_iter(names).join(", ")) } "."
         }
         @for gap in &page.gaps { p { strong { (gap) } } }
         p { "The statement cannot contain the following." }
-        ul { @for limit in Statement::LIMITS { li { (limit) } } }
+        ul { @for limit in &page.limits { li { (limit) } } }
     }
 }
 
