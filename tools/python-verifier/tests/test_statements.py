@@ -3,10 +3,13 @@
 import json
 import random
 import subprocess
+import tarfile
+from pathlib import Path
 
 import pytest
 
 from septet_verifier.encoding import Reader, VerificationError, encode_integer, encode_list
+from septet_verifier.genesis import parse_genesis
 from septet_verifier.operations import StatementScope
 from septet_verifier.statement import decrypt_statements
 from septet_verifier.statement_bundle import verify_statement_bundle
@@ -27,6 +30,15 @@ def test_decrypts_the_same_rows_as_the_console(outputs, name):
     assert expected <= debits
     assert (report["kind"], report["cheating_banks"]) == ("statement", [])
     assert len(report["attesting_banks"]) >= 5
+
+
+def test_verifies_the_bundle_of_the_fourth_release():
+    with tarfile.open(Path(__file__).parents[3] / "tests" / "release-data" / "c19993b2.tar.xz") as archive:
+        names = "./statement.bundle", "./devnet/genesis.json", "./debtor-payment.json"
+        bundle, genesis, payment = (archive.extractfile(name).read() for name in names)
+    evidence = verify_statement_bundle(bundle, parse_genesis(genesis))
+    assert json.loads(payment)["reference"] in [row.reference for each in evidence.statements for row in each.rows]
+    assert not evidence.has_public_notes
 
 
 def test_reports_the_end_of_the_search_for_its_account_only():
