@@ -83,9 +83,13 @@ pub async fn fetch_tracing_shares(
         let (recipient, step) = (ShareRecipient::CallingBank, TraceStep::GetShares(TraceChunkId::Tracing(month)));
         let request =
             CustodianRequest::Trace(TraceRequest { order_id, recipient, epoch: KeyEpoch(0), group_index: 0, step });
-        shares.push(
-            result_key.open_chunk(&network.call_custodian(1, bank, request).await.into_chunk().unwrap()).unwrap(),
-        );
+        let sealed = loop {
+            match network.call_custodian(1, bank, request.clone()).await.into_chunk() {
+                Err(ShareRefusal::EpochUnavailable) => tokio::time::sleep(Duration::from_millis(20)).await,
+                result => break result.unwrap(),
+            }
+        };
+        shares.push(result_key.open_chunk(&sealed).unwrap());
     }
     shares.try_into().unwrap()
 }
@@ -319,6 +323,8 @@ fn names_the_cheating_bank_while_another_is_down_and_serves_a_court() {
         let mut scope = create_scope(&model.account_ids[..2], 0, u64::MAX);
         scope.recipients.court_key = Some(court_key.get_public_key());
         let (order_id, _) = commit_action(network, OrderAction::Statement(scope));
+        // Bank 5 recovers its monthly share only on demand, and could otherwise answer for the escrows first.
+        fetch_tracing_shares(network, order_id, Month(0)).await;
         let collect_for_court = async {
             network.create_collector(7).collect_sealed_statement(&network.context, order_id, drop).await.unwrap()
         };
