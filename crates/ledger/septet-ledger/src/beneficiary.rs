@@ -5,6 +5,8 @@ use std::{fmt, str::FromStr};
 
 /// The length of the longest account number that a payment message can carry.
 const MAX_ACCOUNT_NUMBER_BYTES: usize = 34;
+/// The length of a Norwegian IBAN, which is the shortest.
+const MIN_IBAN_BYTES: usize = 15;
 
 /// An IBAN, or `BIC/ACCOUNT` for a bank in a country without IBANs.
 ///
@@ -84,6 +86,16 @@ fn has_ibans(country: &str) -> bool {
     candidates.any(|candidate| !matches!(Iban::try_from(candidate), Err(ParseIbanError::UnknownCountry(_))))
 }
 
+/// The IBAN registry has two countries that the table of `iban` lacks. Their IBANs have a bank code of four letters.
+/// Returns the length of the account number that follows, and whether it has only digits.
+fn get_unlisted_account_length(country: &str) -> Option<(usize, bool)> {
+    match country {
+        "HN" => Some((20, true)),
+        "PK" => Some((16, false)),
+        _ => None,
+    }
+}
+
 /// Returns `None` if `text` does not have the form of an IBAN.
 fn parse_iban(text: &str) -> Option<Result<String, BeneficiaryError>> {
     let text = text.trim_start().trim_start_matches("IBAN").trim_start_matches([' ', ':']).replace([' ', '-', '.'], "");
@@ -92,9 +104,16 @@ fn parse_iban(text: &str) -> Option<Result<String, BeneficiaryError>> {
         Err(ParseIbanError::InvalidBaseIban { source: ParseBaseIbanError::InvalidFormat }) => return None,
         Err(ParseIbanError::InvalidBaseIban { .. }) => Err(BeneficiaryError::WrongCheckDigits(text)),
         Err(ParseIbanError::InvalidBban(_)) => Err(BeneficiaryError::WrongNationalForm(text)),
-        Err(ParseIbanError::UnknownCountry(iban)) => {
-            Err(BeneficiaryError::CountryWithoutIbans(iban.country_code().to_owned()))
-        }
+        Err(ParseIbanError::UnknownCountry(iban)) => match get_unlisted_account_length(iban.country_code()) {
+            Some((length, is_numeric)) => {
+                let (bank_code, account) = iban.bban_unchecked().split_at_checked(4).unwrap_or_default();
+                let is_valid = bank_code.bytes().all(|byte| byte.is_ascii_alphabetic())
+                    && account.len() == length
+                    && (!is_numeric || account.bytes().all(|byte| byte.is_ascii_digit()));
+                if is_valid { Ok(text) } else { Err(BeneficiaryError::WrongNationalForm(text)) }
+            }
+            None => Err(BeneficiaryError::CountryWithoutIbans(iban.country_code().to_owned())),
+        },
     })
 }
 
@@ -111,6 +130,11 @@ fn parse_national_account(bic: &str, account: &str) -> Option<Result<String, Ben
     is_valid.then(|| {
         if has_ibans(country) {
             return Err(BeneficiaryError::IbanRequired(country.to_owned()));
+        }
+        // A bank in Pakistan, or in a territory such as Jersey, gives its customers IBANs, which they write here.
+        let is_iban_country = |country| has_ibans(country) || get_unlisted_account_length(country).is_some();
+        if account.len() >= MIN_IBAN_BYTES && is_iban_country(&account[..2]) {
+            parse_iban(&account).transpose()?;
         }
         Ok(format!("{bic}/{account}"))
     })
@@ -153,6 +177,9 @@ mod tests {
             ("IBAN: DE02\u{a0}12030000\u{202f}0000202051", IBAN),
             ("\u{202a}DE02-1203\u{2011}0000\u{200b}.0000.2020.51\u{202c}", IBAN),
             ("gb82 west 1234 5698 7654 32", "GB82WEST12345698765432"),
+            ("pk36 scbl 0000 0011 2345 6702", "PK36SCBL0000001123456702"),
+            ("HN88CABF00000000000250005469", "HN88CABF00000000000250005469"),
+            ("SCBLPKKX/PK36SCBL0000001123456702", "SCBLPKKX/PK36SCBL0000001123456702"),
             ("testjpjt / 001  1234567", "TESTJPJT/001 1234567"),
             ("TESTUS33XXX/0123-456", "TESTUS33XXX/0123-456"),
         ] {
@@ -174,6 +201,8 @@ mod tests {
             ("D\u{415}02120300000000202051", "U+0415"),
             ("TESTUS33/\u{202e}12345", "U+202E"),
             ("DE360", "length and form"),
+            ("SCBLPKKX/PK36SCBL0000001123456720", "check digits"),
+            ("TESTJESH/GB82WEST12345698765423", "check digits"),
             ("US350", "US has no IBANs"),
             ("TESTDEFF/0000202051", "DE has IBANs"),
             (&"1".repeat(65), "65 bytes"),
