@@ -1,7 +1,8 @@
 //! The files of a wallet's directory, and its lock.
 //!
 //! The seed file is written once, and last, so a directory holds a wallet exactly if it has that file. If the file is a
-//! symbolic link, the lock and the records are beside its target, so all names of one wallet share them.
+//! symbolic link, the lock and the records are beside its target, so all names of one wallet share them. A target with
+//! another name can share its directory with other wallets, so that name precedes theirs.
 
 mod lock;
 
@@ -54,6 +55,15 @@ fn remove_file_if_present(path: &Path) -> anyhow::Result<()> {
     }
 }
 
+/// Returns whether `key` does not authenticate the database at `path`, which exists.
+fn has_other_key(path: &Path, key: &[u8; 32]) -> bool {
+    let read_schema = || {
+        let connection = septet_database::open_encrypted(path, key)?;
+        anyhow::Ok(connection.pragma_query_value(None, "schema_version", |row| row.get::<_, i64>(0))?)
+    };
+    read_schema().is_err_and(|error| septet_database::is_key_mismatch(&error))
+}
+
 impl Directory {
     /// Finds the wallet in `path`.
     pub fn find(path: &Path) -> Result<Self> {
@@ -92,13 +102,39 @@ impl Directory {
     }
 
     fn acquire_lock_within(&self, timeout: Duration) -> Result<Lock> {
-        let lock = Lock::acquire(&self.seed_path.with_file_name(LOCK_FILE_NAME), self.get_records_path(), timeout);
+        let lock = Lock::acquire(&self.get_file_path(LOCK_FILE_NAME), self.get_records_path(), timeout);
         let lock = lock.with_context(|| format!("cannot write to the wallet's directory {}", self.path.display()))?;
         lock.ok_or_else(|| WalletError::InUse(self.path.clone()))
     }
 
+    fn get_file_path(&self, name: &str) -> PathBuf {
+        if self.seed_path.ends_with(SEED_FILE_NAME) {
+            self.seed_path.with_file_name(name)
+        } else {
+            self.seed_path.with_added_extension(name)
+        }
+    }
+
     fn get_records_path(&self) -> PathBuf {
-        self.seed_path.with_file_name(RECORDS_FILE_NAME)
+        self.get_file_path(RECORDS_FILE_NAME)
+    }
+
+    /// Returns the path of the wallet's records if they still have the name of version 0.4.0, which had no prefix.
+    fn find_unprefixed_records(&self, key: &[u8; 32]) -> anyhow::Result<Option<PathBuf>> {
+        let path = self.seed_path.with_file_name(RECORDS_FILE_NAME);
+        Ok((!self.has_records()? && path.exists() && !has_other_key(&path, key)).then_some(path))
+    }
+
+    /// Gives such records their prefix. They are closed first, so that their log is empty.
+    fn rename_unprefixed_records(&self, key: &[u8; 32]) -> Result<()> {
+        let Some(path) = self.find_unprefixed_records(key)? else { return Ok(()) };
+        let _lock = Self { seed_path: path.with_file_name(SEED_FILE_NAME), ..self.clone() }.acquire_lock()?;
+        let rename = || {
+            septet_database::close_database(septet_database::open_encrypted(&path, key)?)?;
+            fs::rename(&path, self.get_records_path())?;
+            anyhow::Ok(fs::File::open(path.parent().unwrap_or(&self.path))?.sync_all()?)
+        };
+        Ok(rename().with_context(|| format!("cannot rename {}", path.display()))?)
     }
 
     /// Returns the seed. For the file of an earlier version, it also returns the records that replace the rest of it.
@@ -124,9 +160,14 @@ impl Directory {
     pub fn convert_wallet(&self, lock: &Lock, passphrase: &str, profile: &Profile, writes: Vec<Write>) -> Result<()> {
         let metadata =
             self.seed_path.metadata().with_context(|| format!("cannot access {}", self.seed_path.display()))?;
+        let records_path = self.get_records_path();
+        if self.has_records()? && has_other_key(&records_path, &profile.derive_file_key(RECORDS_KEY_PURPOSE)) {
+            let message = "is damaged or belongs to another wallet; run `septet wallet sync` with that wallet, or move";
+            return Err(anyhow!("{} {message} the file away", records_path.display()).into());
+        }
         self.write_wallet(lock, passphrase, profile, writes)?;
         // A command under `sudo` must not take the files from their owner. No other user can change the owner.
-        for path in [&self.get_records_path(), &self.seed_path] {
+        for path in [&records_path, &self.seed_path] {
             chown(path, Some(metadata.uid()), Some(metadata.gid())).ok();
         }
         Ok(())
@@ -149,6 +190,7 @@ impl Directory {
     /// Opens the records for the holder of the lock. If they are missing, it creates empty ones, which start a restore.
     pub fn open_writer(&self, _: &Lock, profile: &Profile) -> Result<Records> {
         let (path, key) = (self.get_records_path(), profile.derive_file_key(RECORDS_KEY_PURPOSE));
+        self.rename_unprefixed_records(&key)?;
         if !self.has_records()? {
             self.delete_records()?;
             Records::create_file(&path, &key, Vec::new())?;
@@ -157,10 +199,12 @@ impl Directory {
     }
 
     pub fn open_reader(&self, profile: &Profile) -> Result<Records> {
-        if !self.has_records()? {
-            return Ok(Records::default());
+        let key = profile.derive_file_key(RECORDS_KEY_PURPOSE);
+        match self.find_unprefixed_records(&key)? {
+            Some(path) => Ok(Records::open_reader(&path, &key)?),
+            None if self.has_records()? => Ok(Records::open_reader(&self.get_records_path(), &key)?),
+            None => Ok(Records::default()),
         }
-        Ok(Records::open_reader(&self.get_records_path(), &profile.derive_file_key(RECORDS_KEY_PURPOSE))?)
     }
 
     /// Writes a closed copy of the current records to the new file `path`.
@@ -175,7 +219,7 @@ impl Directory {
     }
 
     fn delete_records(&self) -> anyhow::Result<()> {
-        let to_path = |suffix| self.seed_path.with_file_name(format!("{RECORDS_FILE_NAME}{suffix}"));
+        let to_path = |suffix| self.get_file_path(&format!("{RECORDS_FILE_NAME}{suffix}"));
         ["", "-wal", "-shm"].into_iter().try_for_each(|suffix| remove_file_if_present(&to_path(suffix)))
     }
 

@@ -108,3 +108,36 @@ fn recognizes_records_that_were_overwritten_in_place() {
     assert_eq!(get_open_error(path, "wrong").get_code(), "wrong_passphrase");
     assert!(!has_known_records());
 }
+
+/// The first wallet's records have the name of version 0.4.0, and the second has none yet, as before a conversion.
+#[test]
+fn separates_the_records_of_wallets_whose_links_lead_to_one_directory() {
+    let root = tempfile::tempdir().unwrap();
+    let [first, second] = ["first", "second"].map(|name| {
+        let (path, target) = (root.path().join(name), root.path().join(format!("{name}.bin")));
+        drop(create_wallet(&path).unwrap());
+        fs::rename(path.join(SEED_FILE_NAME), &target).unwrap();
+        std::os::unix::fs::symlink(target, path.join(SEED_FILE_NAME)).unwrap();
+        path
+    });
+    fs::rename(first.join(RECORDS_FILE_NAME), root.path().join(RECORDS_FILE_NAME)).unwrap();
+    let second_wallet = Wallet::open(&second, PASSPHRASE, Options::default()).unwrap();
+    assert!(second_wallet.get_status().is_restoring);
+    for _ in 0..2 {
+        assert!(!WalletReader::open(&first, PASSPHRASE).unwrap().read_status().unwrap().is_restoring);
+        assert!(!Wallet::open(&first, PASSPHRASE, Options::default()).unwrap().get_status().is_restoring);
+    }
+    assert!(root.path().join("first.bin.records.sqlite").exists() && !root.path().join(RECORDS_FILE_NAME).exists());
+}
+
+/// The monotonic clock and the time of day drift apart, as they do in a suspend.
+#[tokio::test(start_paused = true)]
+async fn dates_a_request_by_the_time_of_day() {
+    let directory = tempfile::tempdir().unwrap();
+    let wallet = create_wallet(directory.path()).unwrap();
+    tokio::time::advance(Duration::from_hours(2)).await;
+    let read_time = || std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs();
+    let start_seconds = read_time();
+    let request = wallet.create_request(None, Memo::default(), Duration::from_secs(900)).await.unwrap();
+    assert!((start_seconds..=read_time()).contains(&(request.expiry_seconds - 900)), "{request}");
+}

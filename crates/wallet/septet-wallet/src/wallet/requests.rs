@@ -9,7 +9,10 @@ use crate::state::DriverState;
 use crate::{FeedCursor, FeedEvent, Profile, Result, WalletError, feed, import};
 use septet_account::{HistoryEntry, Input, MAX_REQUEST_LIFETIME, Memo, PaymentRequest, ReceivedPayment};
 use septet_crypto::Amount;
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, SystemTime},
+};
 
 /// How often a watcher looks for payments that another command has taken from the mailboxes, or retries the ledger.
 const WATCHER_INTERVAL: Duration = Duration::from_secs(1);
@@ -40,7 +43,8 @@ impl Wallet {
                 "the lifetime of a request must be above zero and at most {max_days} days"
             )));
         }
-        let expiry_seconds = (self.engine.get_time_ms() + lifetime.as_millis() as u64) / 1_000;
+        // The engine's clock stops while the device is suspended.
+        let expiry_seconds = (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + lifetime).as_secs();
         let request = self.generate_request(amount, memo, expiry_seconds);
         self.watch_requests(vec![request.clone()]).await.map(|()| request)
     }
