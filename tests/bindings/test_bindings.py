@@ -1,6 +1,8 @@
 """Whole payments through the generated Python and Kotlin bindings, with real proofs on seven local banks."""
 
+import multiprocessing
 import os
+import resource
 import socket
 import subprocess
 import time
@@ -144,6 +146,34 @@ def test_reports_typed_errors_in_python(network: Network, tmp_path: Path) -> Non
         Wallet.open(directory, "another passphrase")
     with expect_error("Storage", "wallet_not_found"):
         Wallet.open(str(tmp_path / "other"), PASSPHRASE)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork:DeprecationWarning")
+def test_refuses_a_call_in_a_forked_process(network: Network, tmp_path: Path) -> None:
+    Wallet.create(str(tmp_path), PASSPHRASE, read_settings(network), 1).shut_down()
+
+    def open_wallet() -> None:
+        with expect_error("InvalidInput", "invalid_input"):
+            Wallet.open(str(tmp_path), PASSPHRASE)
+
+    process = multiprocessing.get_context("fork").Process(target=open_wallet, daemon=True)
+    process.start()
+    process.join(COMMAND_TIMEOUT_S)
+    assert process.exitcode == 0
+
+
+def test_opens_the_records_again_after_a_failed_write(network: Network, tmp_path: Path) -> None:
+    wallet = Wallet.create(str(tmp_path), PASSPHRASE, read_settings(network), 1)
+    # Python ignores SIGXFSZ, so every write beyond the limit fails.
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        with expect_error("Storage", "storage_failure"):
+            wallet.create_request(1, "", 60)
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    assert wallet.create_request(1, "", 60).amount == 1
+    wallet.shut_down()
 
 
 def run_program(*command: str | Path) -> str:

@@ -6,6 +6,7 @@ use crate::types::{
     Account, Balance, ChangeCursor, ChangeList, HistoryChange, HistoryEntry, NetworkSettings, Payment, PaymentRequest,
     VerifiedReceipt,
 };
+use parking_lot::Mutex;
 use septet_crypto::{Amount, BankId};
 use septet_ledger::{NetworkFile, PaymentReference};
 use septet_wallet::{self as driver, ConnectionSettings, Instruction, Options, PaymentId, Receipt, SyncOptions};
@@ -42,13 +43,33 @@ fn parse_receipt(bytes: &[u8]) -> Result<Receipt> {
 ///
 /// It saves every change before the change has an effect elsewhere, so the process may end at any time.
 #[derive(uniffi::Object)]
-pub struct Wallet(driver::Wallet);
+pub struct Wallet(Arc<Mutex<driver::Wallet>>);
 
 impl Wallet {
+    fn new(wallet: driver::Wallet) -> Self {
+        Self(Arc::new(Mutex::new(wallet)))
+    }
+
+    fn get_driver(&self) -> driver::Wallet {
+        self.0.lock().clone()
+    }
+
+    /// Returns the driver for a call that needs the records. It opens them again if a failed write has closed them.
+    fn open_driver(&self) -> Result<driver::Wallet, driver::WalletError> {
+        let handle = self.0.clone();
+        run_blocking(move || {
+            let mut wallet = handle.lock();
+            if wallet.has_failed() {
+                *wallet = wallet.reopen()?;
+            }
+            Ok(wallet.clone())
+        })
+    }
+
     fn pay_instruction(&self, instruction: Instruction) -> Result<Payment> {
-        let wallet = self.0.clone();
+        let wallet = self.open_driver().map_err(WalletError::from_payment_error)?;
         run_async(async move {
-            let paid = wallet.pay(instruction).await.map_err(WalletError::from_payment_error)?;
+            let paid = wallet.pay(instruction).await?;
             // A phone may suspend the app as soon as this returns, so the work that follows a payment gets its time now.
             if paid.was_already_paid {
                 wallet.wait_for_operations().await;
@@ -56,6 +77,7 @@ impl Wallet {
             wallet.wait_for_deliveries(wallet.get_delivery_timeout()).await;
             Ok(Payment { entry: paid.payment.into(), was_already_paid: paid.was_already_paid })
         })
+        .map_err(WalletError::from_payment_error)
     }
 }
 
@@ -69,7 +91,7 @@ impl Wallet {
             let ((network, settings), bank) = (parse_settings(settings)?, parse_bank("home_bank", home_bank)?);
             let (path, mnemonic) = (Path::new(&directory), driver::generate_mnemonic_for_bank(bank));
             let options = Options::default();
-            Ok(Self(driver::Wallet::create(path, &passphrase, &network, &settings, &mnemonic, bank, options)?))
+            Ok(Self::new(driver::Wallet::create(path, &passphrase, &network, &settings, &mnemonic, bank, options)?))
         })
     }
 
@@ -93,7 +115,7 @@ impl Wallet {
             let bank = home_bank.map(|number| parse_bank("home_bank", number)).transpose()?;
             let bank = bank.unwrap_or_else(|| driver::derive_home_bank(&mnemonic));
             let (path, options) = (Path::new(&directory), Options::default());
-            Ok(Self(driver::Wallet::restore(path, &passphrase, &network, &settings, &mnemonic, bank, options)?))
+            Ok(Self::new(driver::Wallet::restore(path, &passphrase, &network, &settings, &mnemonic, bank, options)?))
         })
     }
 
@@ -101,23 +123,26 @@ impl Wallet {
     #[uniffi::constructor]
     pub fn open(directory: String, passphrase: String) -> Result<Self> {
         let passphrase = Zeroizing::new(passphrase);
-        run_blocking(move || Ok(Self(driver::Wallet::open(Path::new(&directory), &passphrase, Options::default())?)))
+        run_blocking(move || {
+            Ok(Self::new(driver::Wallet::open(Path::new(&directory), &passphrase, Options::default())?))
+        })
     }
 
     /// Stops all work, and releases the files and the lock. The keys stay in memory until this object is freed.
     pub fn shut_down(&self) -> Result<()> {
-        let wallet = self.0.clone();
-        run_blocking(move || Ok(wallet.close()?))
+        let handle = self.0.clone();
+        run_blocking(move || Ok(handle.lock().close()?))
     }
 
     /// Returns the address, the account key and the currency.
     pub fn get_account(&self) -> Account {
-        let (address, genesis) = (self.0.get_address(), self.0.get_genesis());
+        let wallet = self.get_driver();
+        let (address, genesis) = (wallet.get_address(), wallet.get_genesis());
         Account {
             address: address.to_string(),
-            account_key: self.0.get_account_key().to_string(),
+            account_key: wallet.get_account_key().to_string(),
             account_id: address.account_id.to_string(),
-            home_bank: self.0.get_home_bank().get(),
+            home_bank: wallet.get_home_bank().get(),
             currency_code: genesis.currency.code.clone(),
             currency_decimals: genesis.currency.decimals,
             is_test_network: genesis.test_network.is_some(),
@@ -126,12 +151,12 @@ impl Wallet {
 
     /// Returns the words from which anyone can restore and spend the account. The result cannot be zeroized.
     pub fn expose_seed_phrase(&self) -> String {
-        self.0.expose_seed_phrase().to_owned()
+        self.get_driver().expose_seed_phrase().to_owned()
     }
 
     /// Returns the balance as of the last sync or payment.
     pub fn get_balance(&self) -> Balance {
-        self.0.get_status().into()
+        self.get_driver().get_status().into()
     }
 
     /// Finds the registration and incoming payments, and completes pending payments.
@@ -139,14 +164,14 @@ impl Wallet {
     /// `scans_outputs` also searches the whole ledger for payments that no mailbox has delivered.
     #[uniffi::method(default(scans_outputs = false))]
     pub fn sync(&self, scans_outputs: bool) -> Result<Balance> {
-        let wallet = self.0.clone();
+        let wallet = self.open_driver()?;
         run_async(async move { wallet.sync(SyncOptions { scans_outputs, ..SyncOptions::default() }).await })?;
         Ok(self.get_balance())
     }
 
     /// Creates a payment request, without using the network. `amount` is in minor units, and `memo` has up to 64 bytes.
     pub fn create_request(&self, amount: Option<u64>, memo: &str, lifetime_seconds: u32) -> Result<PaymentRequest> {
-        let (wallet, memo) = (self.0.clone(), parse_argument("memo", memo)?);
+        let (wallet, memo) = (self.open_driver()?, parse_argument("memo", memo)?);
         let lifetime = Duration::from_secs(lifetime_seconds.into());
         Ok(run_async(async move { wallet.create_request(amount.map(Amount), memo, lifetime).await })?.into())
     }
@@ -178,26 +203,27 @@ impl Wallet {
         allows_linking: bool,
     ) -> Result<Payment> {
         let (id, beneficiary) = (parse_payment_id(payment_id)?, parse_argument("beneficiary", beneficiary)?);
-        let bank = paying_bank.map_or(Ok(self.0.get_home_bank()), |number| parse_bank("paying_bank", number))?;
+        let bank =
+            paying_bank.map_or(Ok(self.get_driver().get_home_bank()), |number| parse_bank("paying_bank", number))?;
         let instruction = Instruction::for_withdrawal(bank, Amount(amount), beneficiary, id);
         self.pay_instruction(instruction.with_linking(allows_linking))
     }
 
     /// Returns the committed payment or withdrawal with `payment_id`, as of the last sync. It pays nothing.
     pub fn find_payment(&self, payment_id: &str) -> Result<Option<HistoryEntry>> {
-        let (wallet, id) = (self.0.clone(), parse_payment_id(payment_id)?);
+        let (wallet, id) = (self.open_driver()?, parse_payment_id(payment_id)?);
         Ok(run_async(async move { wallet.find_payment(id).await })?.map(Into::into))
     }
 
     /// Returns the account's committed operations, oldest first.
     pub fn list_history(&self) -> Result<Vec<HistoryEntry>> {
-        let wallet = self.0.clone();
+        let wallet = self.open_driver()?;
         Ok(run_async(async move { wallet.list_history().await })?.into_iter().map(Into::into).collect())
     }
 
     /// Returns the changes of the history since `acknowledge_changes`.
     pub fn list_changes(&self) -> Result<ChangeList> {
-        let wallet = self.0.clone();
+        let wallet = self.open_driver()?;
         let (events, cursor) = run_async(async move { wallet.list_unreported_events().await })?;
         let changes = events.into_iter().filter_map(HistoryChange::from_event).collect();
         Ok(ChangeList { changes, cursor: Arc::new(ChangeCursor(cursor)) })
@@ -205,13 +231,13 @@ impl Wallet {
 
     /// Records that the user has seen the changes up to `cursor`, which must come from this wallet.
     pub fn acknowledge_changes(&self, cursor: &ChangeCursor) -> Result<()> {
-        let (wallet, cursor) = (self.0.clone(), cursor.0);
+        let (wallet, cursor) = (self.open_driver()?, cursor.0);
         Ok(run_async(async move { wallet.mark_events_reported(cursor).await })?)
     }
 
     /// Returns the receipt of the sent payment `reference`. It shows the sender, recipient and amount to whoever has it.
     pub fn create_receipt(&self, reference: &str) -> Result<Vec<u8>> {
-        let (wallet, reference) = (self.0.clone(), parse_argument::<PaymentReference>("reference", reference)?);
+        let (wallet, reference) = (self.open_driver()?, parse_argument::<PaymentReference>("reference", reference)?);
         run_async(async move {
             for entry in wallet.list_history().await? {
                 if let driver::HistoryEntry::Sent(payment) = entry
@@ -226,7 +252,7 @@ impl Wallet {
 
     /// Checks the receipt of any payment on this wallet's ledger, without using the network.
     pub fn verify_receipt(&self, receipt: Vec<u8>) -> Result<VerifiedReceipt> {
-        let committees = self.0.get_committees();
+        let committees = self.get_driver().get_committees();
         run_blocking(move || {
             let receipt = parse_receipt(&receipt)?;
             let plaintext =
@@ -242,7 +268,7 @@ impl Wallet {
 
     /// Credits the payment of `receipt` once, if no mailbox has delivered it. A restore finds it after the next `sync`.
     pub fn import_receipt(&self, receipt: Vec<u8>) -> Result<HistoryEntry> {
-        let wallet = self.0.clone();
+        let wallet = self.open_driver()?;
         run_async(async move { Ok(wallet.import_receipt(parse_receipt(&receipt)?).await?.payment.into()) })
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use zeroize::{Zeroize as _, Zeroizing};
 
 /// The content of the seed file.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Seed {
     pub phrase: String,
     /// The BIP-39 seed of `phrase`, which takes milliseconds to derive.

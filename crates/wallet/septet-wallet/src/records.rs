@@ -85,7 +85,7 @@ fn describe_failure(path: &Path, error: anyhow::Error) -> anyhow::Error {
 impl Database {
     fn connect(path: &Path, key: &[u8; 32]) -> Result<Self> {
         let (file_id, connection) = (read_file_id(path)?, septet_database::open_encrypted(path, key)?);
-        connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA temp_store = MEMORY")?;
+        connection.execute_batch("PRAGMA synchronous = FULL; PRAGMA fullfsync = ON; PRAGMA temp_store = MEMORY")?;
         Ok(Self { connection, path: path.to_owned(), file_id })
     }
 

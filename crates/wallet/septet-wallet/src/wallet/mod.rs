@@ -25,6 +25,7 @@ use septet_config::files;
 use septet_crypto::{BankId, Subaccount};
 use septet_ledger::{CommitteeChain, Genesis, NetworkFile};
 use septet_wallet_network::{ConnectionSettings, DelayHandler, Network, SharedNetwork};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::{ops::Deref, path::Path, sync::Arc};
 use tokio::sync::watch;
 
@@ -50,12 +51,16 @@ impl Options {
 }
 
 /// Closes the wallet when the last handle is dropped.
-struct CloseGuard(Arc<Engine>);
+struct CloseGuard {
+    engine: Arc<Engine>,
+    /// Whether a handle has closed the wallet on purpose.
+    is_closed: AtomicBool,
+}
 
 impl Drop for CloseGuard {
     fn drop(&mut self) {
         // Only hints of the network layer are unsaved.
-        self.0.close().ok();
+        self.engine.close().ok();
     }
 }
 
@@ -66,7 +71,7 @@ impl Drop for CloseGuard {
 #[derive(Clone)]
 pub struct Wallet {
     engine: Arc<Engine>,
-    _guard: Arc<CloseGuard>,
+    guard: Arc<CloseGuard>,
 }
 
 impl Deref for Wallet {
@@ -185,16 +190,33 @@ impl Wallet {
         let network = Network::new(shared, profile.keys.clone(), records.list_records(Partition::NETWORK)?);
         let store = Store::load(&profile, options.settings, records, lock)?;
         let engine = Arc::new(Engine::new(profile, network, options, directory, store));
-        Ok(Self { _guard: Arc::new(CloseGuard(engine.clone())), engine })
+        Ok(Self { guard: Arc::new(CloseGuard { engine: engine.clone(), is_closed: false.into() }), engine })
     }
 
     /// Stops all work, and releases the files and the lock, for every clone. Dropping the last clone does the same.
     pub fn close(&self) -> Result<()> {
+        self.guard.is_closed.store(true, Ordering::Release);
         self.engine.close()
+    }
+
+    /// Returns whether a failed write has closed the wallet, and nobody has called [`Self::close`] since.
+    pub fn has_failed(&self) -> bool {
+        !self.guard.is_closed.load(Ordering::Acquire) && self.engine.activity.borrow().stop_cause.is_some()
+    }
+
+    /// Opens the directory of a wallet that [`Self::has_failed`] again, with the keys in memory.
+    pub fn reopen(&self) -> Result<Self> {
+        let directory = self.engine.directory.clone();
+        let directory = directory.ok_or_else(|| WalletError::from_invalid_input("a wallet in memory has no files"))?;
+        let (lock, profile) =
+            (directory.acquire_lock()?, Profile::new(self.get_seed().clone(), self.network_file.clone())?);
+        let (records, options) = (directory.open_writer(&lock, &profile)?, self.engine.options.clone());
+        Self::from_parts(profile, self.get_shared_network().clone(), records, Some((directory, lock)), options)
     }
 
     /// Closes the wallet and deletes it, so that the directory can take another. Only the seed phrase restores this one.
     pub fn delete(&self) -> Result<()> {
+        self.guard.is_closed.store(true, Ordering::Release);
         self.engine.delete_wallet()
     }
 
