@@ -129,6 +129,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | File | Subject |
 |---|---|
 | [wallet-copies](wallet-copies.md) | How two copies of a wallet pay a name once, and what an old copy does about a lost one. |
+| [payment-lifetime](payment-lifetime.md) | When a pending payment expires, and why no old copy resumes one that may have failed. |
 | [wallet-copies-review](wallet-copies-review.md) | A model review of those changes, when a sync absorbs notes, and how a sync could avoid its scan at the banks. |
 | [wallet-core](wallet-core.md) | The core of a wallet with account states, which does no I/O. |
 | [wallet-network](wallet-network.md) | How a wallet verifies relays, mailbox hosts and banks, and fails over between them. |

@@ -373,7 +373,8 @@ async fn proves_again_after_a_freeze_unless_frozen() {
     payer.intercept_payment(&create_arguments("4"), 0).await.unwrap();
     network.freeze_accounts([payer.get_address().account_id]).await;
     assert_eq!(payer.get_error_code(&create_arguments("4")).await, "pending");
-    assert_eq!(payer.get_error_code(&create_arguments("5")).await, "account_frozen");
+    // The kill looks like the loss of a copy, which could have submitted this id too.
+    assert_eq!(payer.get_error_code(&create_arguments("5")).await, "pending");
     payee.run_command(&["pay", &payer.create_request("3", "").await]).await;
     network.wait_for_all_banks().await;
     let balance = payer.run_command(&["sync"]).await["balance"].take();

@@ -4,13 +4,14 @@ use crate::common::commit_order;
 use crate::gateway::{Behavior, get_account_body};
 use crate::network::Network;
 use crate::old_copies::deliver_payment;
-use crate::sessions::{WITHDRAW, create_withdrawal};
-use crate::user::User;
+use crate::sessions::WITHDRAW;
+use crate::user::{User, get_text};
 use septet_console::model::OrderRequest;
 use septet_crypto::{Nullifier, OrderId};
 use septet_ledger::{AccountBody, AccountKind, OrderKind, ProvenOperation};
 use serde_json::json;
 
+const ANCHOR_LIFETIME_MS: u64 = 10_000;
 const NAMED_WITHDRAWAL: [&str; 7] =
     ["withdraw", "--amount", "2", "--beneficiary", "DE02120300000000202051", "--id", "first"];
 
@@ -77,7 +78,9 @@ async fn restores_an_id_that_a_paid_request_got_during_a_freeze() {
     let order_id = commit_order(&network.devnet, &freeze).await;
     network.wait_for_all_banks().await;
     network.wait_for_freeze_root().await;
-    payer.run_command(&["pay", &first_request, "--id", "rent"]).await;
+    let error = payer.try_command(&["pay", &first_request, "--id", "rent"]).await.unwrap_err();
+    let names_payment = get_text(&error["message"]).contains(&get_text(&payment["reference"]));
+    assert!(error["code"] == "pending" && names_payment, "{error}");
     payer.restore_from_seed().await;
     lift_freeze(&network, order_id).await;
     payer.sync_balance().await;
@@ -88,12 +91,11 @@ async fn restores_an_id_that_a_paid_request_got_during_a_freeze() {
 ///
 /// Banks have seen the nullifiers of an attempt that no new proof followed, so they can guess its account.
 async fn expire_attempt(sees_freeze: bool) -> (Network, User, AccountBody, OrderId) {
-    const ANCHOR_LIFETIME_MS: u64 = 10_000;
     let network = Network::start_with_anchor_lifetime(ANCHOR_LIFETIME_MS).await;
     let (user, attempt, order_id) = interrupt_withdrawal(&network).await;
     let attempt = get_account_body(&attempt);
     if sees_freeze {
-        user.open_wallet().pay(create_withdrawal(1)).await.unwrap_err();
+        assert_eq!(user.run_command(&["sync"]).await["balance"]["is_frozen"], true);
     }
     network.wait_for_time(attempt.header.anchor_time_ms + ANCHOR_LIFETIME_MS).await;
     (network, user, attempt, order_id)
@@ -109,7 +111,12 @@ async fn check_expiry_report(user: &User) {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn reports_an_expiry_while_frozen_and_pays_without_the_exposed_nullifiers() {
     let (network, user, attempt, order_id) = expire_attempt(false).await;
+    // The kill looks like the loss of a copy, whose attempts a frozen account can only outlast.
+    assert_eq!(user.run_command(&["sync"]).await["expired_payments"], json!([]));
+    network.wait_for_time(network.get_checkpoint().await.time_ms + ANCHOR_LIFETIME_MS).await;
+    network.wait_for_new_anchor().await;
     check_expiry_report(&user).await;
+    assert_eq!(user.get_error_code(&WITHDRAW).await, "account_frozen");
     lift_freeze(&network, order_id).await;
     let result = user.run_command(&["pay", &user.get_address().to_string(), "--amount", "1"]).await;
     let is_payment = |body: &AccountBody| json!(body.compute_hash()) == result["body_hash"];

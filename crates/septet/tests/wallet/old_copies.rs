@@ -1,19 +1,19 @@
 //! Old copies of a wallet, restores, and the payments that an earlier copy left in flight.
 
-use crate::common::retry_until_ok;
-use crate::gateway::{Behavior, Exchange, get_account_body};
+use crate::common::{TIMEOUT, retry_until_ok};
+use crate::gateway::{Behavior, Exchange, HostBehavior, get_account_body};
 use crate::network::{HOME_BANK, Network};
 use crate::user::{User, get_text};
 use septet_account::RequestTag;
 use septet_api::{ApiClient, ErrorCode};
-use septet_crypto::{AccountId, Address, BANK_COUNT};
+use septet_crypto::{AccountId, Address};
 use septet_ledger::ProvenOperation;
 use septet_mailbox::{HostRequest as _, WriteMessage};
 use septet_wallet::{Instruction, Memo, PaymentGroup, PaymentId, PaymentRequest};
 use serde_json::Value;
 use std::collections::{BTreeMap, BTreeSet};
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 /// The files of a wallet's directory.
 pub struct Backup(Vec<(PathBuf, Vec<u8>)>);
@@ -171,8 +171,15 @@ async fn pays_no_row_twice_beside_a_delayed_payment() {
         deliver_payment(network.clients[0].clone(), ProvenOperation::from_bytes(&body).unwrap()).await;
     }
     network.wait_for_anchor().await;
+    // Each row has another amount, so the payee's history shows which have committed.
+    payee.sync_balance().await;
+    let history = payee.run_command(&["history"]).await;
+    let count_payments =
+        |amount| history.as_array().unwrap().iter().filter(|row| row["amount"] == format!("{amount}.00")).count();
+    let payment_counts = rows.map(|(_, amount)| count_payments(amount));
+    assert!(payment_counts[1] == 1 && payment_counts.iter().all(|&count| count <= 1), "{payment_counts:?}");
     payer.write_batch(rows.into_iter().rev());
-    payer.pay_batch("second").await;
+    assert_eq!(payer.pay_batch("second").await, payment_counts.iter().filter(|&&count| count == 0).count());
     assert_eq!(payer.pay_batch("second").await, 0);
     network.wait_for_anchor().await;
     assert_eq!(payee.sync_balance().await, format!("{}.00", amounts.iter().sum::<u32>() + 319));
@@ -377,21 +384,7 @@ async fn keeps_the_id_of_a_request_that_is_pending() {
     let (payer, payee) = tokio::join!(User::create(&network, 50_000), User::create(&network, 0));
     let request = payee.create_request("120", "").await;
     payer.intercept_payment(&["pay", &request], 0).await.unwrap();
-    // The killed command's other submissions may still arrive, but only a running command goes on to try every bank.
-    let (sender, mut submitted_banks) = watch::channel(BTreeSet::new());
-    payer.gateways.set_policy(move |exchange| {
-        if !exchange.is_submission() {
-            return Behavior::Forward;
-        }
-        sender.send_modify(|banks| _ = banks.insert(exchange.bank));
-        Behavior::Reject(ErrorCode::Unavailable)
-    });
-    let arguments = ["pay", &request, "--id", "first"];
-    tokio::select! {
-        result = submitted_banks.wait_for(|banks| banks.len() == BANK_COUNT) => drop(result.unwrap()),
-        result = payer.try_command(&arguments) => panic!("the command ended before it tried every bank: {result:?}"),
-    }
-    payer.gateways.set_policy(|_| Behavior::Forward);
+    payer.intercept_payment(&["pay", &request, "--id", "first"], 0).await.unwrap();
     let result = payer.run_command(&["pay", &payee.create_request("120", "").await, "--id", "first"]).await;
     assert_eq!(result["balance"]["available"], "380.00");
 }
@@ -502,6 +495,13 @@ async fn frees_the_alias_of_an_expired_payment() {
     let (first_request, second_request) = (payee.create_request("30", "").await, payee.create_request("50", "").await);
     payer.intercept_payment(&["pay", &first_request], 0).await.unwrap();
     payer.intercept_payment(&["pay", &first_request, "--id", "rent"], 0).await.unwrap();
+    // Only a saved name makes the result `pending`.
+    payer.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Unavailable));
+    payer.gateways.fail_hosts();
+    payer.set_connection(None, 1);
+    assert_eq!(payer.get_error_code(&["pay", &second_request, "--id", "rent"]).await, "pending");
+    payer.gateways.set_host_policy(|_| HostBehavior::Forward);
+    payer.set_connection(None, TIMEOUT.as_secs() as u32);
     let expiry_ms = network.get_checkpoint().await.time_ms + ANCHOR_LIFETIME_MS;
     network.wait_for_time(expiry_ms).await;
     payer.gateways.set_policy(|_| Behavior::Forward);

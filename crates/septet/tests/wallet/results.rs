@@ -1,11 +1,14 @@
 //! A result or an error says what has happened.
 
-use crate::common::retry_until_ok;
-use crate::gateway::Behavior;
+use crate::common::wait_until;
+use crate::gateway::{Behavior, HostBehavior};
 use crate::network::Network;
-use crate::user::{User, get_text};
+use crate::user::{PASSPHRASE, User, get_text};
 use septet_api::ErrorCode;
-use std::fs;
+use septet_wallet::{FeedEvent, HistoryEntry, Options, Wallet};
+use serde_json::json;
+use std::{fs, process::Stdio};
+use tokio::io::AsyncReadExt as _;
 
 /// Runs a command whose standard output has no reader.
 async fn run_without_reader(user: &User, arguments: &[&str]) {
@@ -77,12 +80,7 @@ async fn names_a_committed_payment_whose_certificate_is_unavailable() {
     let reference = get_text(&user.run_command(&arguments).await["reference"]);
     user.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Overloaded));
     user.set_connection(None, 5);
-    // The timeout also applies to the hosts' context, without which the wallet cannot exclude a restart.
-    let error = retry_until_ok(async || {
-        let error = user.try_command(&arguments).await.unwrap_err();
-        if error["code"] == "unavailable" { Err(error) } else { Ok(error) }
-    })
-    .await;
+    let error = user.try_command(&arguments).await.unwrap_err();
     assert!(error["code"] == "pending" && get_text(&error["message"]).contains(&reference), "{error}");
 }
 
@@ -134,4 +132,104 @@ async fn reports_once_each_payment_that_a_withdrawal_has_found() {
     }
     let entries = payee.run_command(&["sync"]).await["new_entries"].take();
     assert_eq!(Vec::from_iter(entries.as_array().unwrap().iter().map(|entry| &entry["reference"])), [&references[1]]);
+}
+
+/// The hosts do not answer after the submission, so the command waits for the receipt's delivery after its output.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeats_no_payment_whose_command_was_killed_after_its_output() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let arguments = ["pay", &payee.get_address().to_string(), "--amount", "1"];
+    let (sender, is_submitted) = tokio::sync::watch::channel(false);
+    payer.gateways.set_policy(move |exchange| {
+        sender.send_modify(|is_submitted| *is_submitted |= exchange.is_submission());
+        Behavior::Forward
+    });
+    payer.gateways.set_host_policy(move |request| {
+        if request.path == "/v1/messages" && *is_submitted.borrow() {
+            HostBehavior::DropRequest
+        } else {
+            HostBehavior::Forward
+        }
+    });
+    let mut process = payer.create_command(&arguments).stdout(Stdio::piped()).spawn().unwrap();
+    process.stdout.as_mut().unwrap().read_u8().await.unwrap();
+    // The command marks its payment as reported after the output.
+    wait_until("the command has saved a step after its output", async || {
+        let directory = tempfile::tempdir().unwrap();
+        for entry in fs::read_dir(payer.get_path("septet-wallet")).unwrap().map(Result::unwrap) {
+            fs::copy(entry.path(), directory.path().join(entry.file_name())).unwrap();
+        }
+        let Ok(copy) = Wallet::open(directory.path(), PASSPHRASE, Options::default()) else { return false };
+        let (events, _) = copy.list_unreported_events().await.unwrap();
+        !events.iter().any(|event| matches!(event, FeedEvent::Recorded(HistoryEntry::Sent(_))))
+    })
+    .await;
+    process.start_kill().unwrap();
+    assert!(!process.wait().await.unwrap().success(), "the command has ended before the signal");
+    payer.gateways.set_host_policy(|_| HostBehavior::Forward);
+    assert_eq!(payer.run_command(&arguments).await["was_already_paid"], true);
+    assert_eq!(payer.run_command(&arguments).await["was_already_paid"], false);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_no_outdated_failure_in_a_sync() {
+    const ANCHOR_LIFETIME_MS: u64 = 20_000;
+    let network = Network::start_with_anchor_lifetime(ANCHOR_LIFETIME_MS).await;
+    let (payer, payee) = tokio::join!(User::create(&network, 0), User::create(&network, 0));
+    let arguments = ["pay", &payee.create_request("1", "").await];
+    assert_eq!(payer.get_error_code(&arguments).await, "insufficient_funds");
+    network.make_deposit(payer.get_address().account_id, 1_000).await;
+    network.wait_for_anchor().await;
+    payer.intercept_payment(&arguments, 0).await.unwrap();
+    let report = payer.run_command(&["sync"]).await;
+    assert_eq!((&report["balance"]["available"], &report["expired_payments"]), (&"9.00".into(), &json!([])));
+
+    // An unnamed payment expires, and its repetition commits.
+    let arguments = ["pay", &payee.get_address().to_string(), "--amount", "2"];
+    payer.intercept_payment(&arguments, 0).await.unwrap();
+    network.wait_for_time(network.get_checkpoint().await.time_ms + ANCHOR_LIFETIME_MS).await;
+    payer.run_command(&arguments).await;
+    let report = payer.run_command(&["sync"]).await;
+    assert_eq!((&report["balance"]["available"], &report["expired_payments"]), (&"7.00".into(), &json!([])));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn denies_no_earlier_payment_without_a_network() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let address = payee.get_address().to_string();
+    payer.write_batch([(address.as_str(), 1), (&address, 2)]);
+    let commands = [
+        (&["pay", "--batch", "batch.csv", "--id", "first"][..], "at least 2 of 2 rows are paid"),
+        (&["pay", &address, "--amount", "3", "--id", "rent"], "it has committed as P"),
+        (&["pay", &address, "--amount", "4"], "it has committed as P"),
+        (&["pay", &address, "--amount", "5"], "may still commit"),
+    ];
+    payer.run_command(commands[0].0).await;
+    for (arguments, _) in &commands[1..3] {
+        run_without_reader(&payer, arguments).await;
+    }
+    payer.intercept_payment(commands[3].0, 0).await.unwrap();
+    payer.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Unavailable));
+    payer.gateways.fail_hosts();
+    payer.set_connection(None, 1);
+    for (arguments, expected) in commands {
+        let error = payer.try_command(arguments).await.unwrap_err();
+        assert!(error["code"] == "pending" && get_text(&error["message"]).contains(expected), "{error}");
+    }
+    assert_eq!(payer.get_error_code(&["pay", &address, "--amount", "6"]).await, "unavailable");
+}
+
+/// The stored balance covers the payment, but another copy has spent that money.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn looks_for_deposits_before_it_reports_insufficient_funds() {
+    let network = Network::start().await;
+    let (payer, payee) = tokio::join!(User::create(&network, 10_000), User::create(&network, 0));
+    let (address, backup) = (payee.get_address().to_string(), payer.create_backup());
+    payer.run_command(&["pay", &address, "--amount", "80"]).await;
+    network.make_deposit(payer.get_address().account_id, 50_000).await;
+    network.wait_for_anchor().await;
+    payer.restore_backup(&backup);
+    assert_eq!(payer.run_command(&["pay", &address, "--amount", "50"]).await["balance"]["available"], "470.00");
 }

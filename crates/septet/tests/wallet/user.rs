@@ -4,6 +4,7 @@ use crate::common::{EXECUTABLE, TIMEOUT};
 use crate::gateway::{Behavior, Exchange, Gateways};
 use crate::network::{HOME_BANK, Network};
 use crate::relay::start_relay;
+use parking_lot::Mutex;
 use septet_crypto::Address;
 use septet_wallet::{ConnectionSettings, Options, SyncOptions, Wallet, WalletReader};
 use serde_json::Value;
@@ -11,7 +12,7 @@ use std::{fs, path::PathBuf, sync::Arc};
 use tempfile::TempDir;
 use tokio::{process::Command, sync::Notify};
 
-const PASSPHRASE: &str = "test passphrase";
+pub const PASSPHRASE: &str = "test passphrase";
 /// Restores from tags and change records alone, as beyond the first outputs of a ledger.
 pub const RESTORE_WITHOUT_SCAN: [&str; 5] = ["restore", "--seed-file", "seed.txt", "--max-scan-count", "0"];
 
@@ -33,6 +34,8 @@ pub struct User {
     /// The proxy that leads to the wallet's own relay.
     relay_proxy: Option<String>,
     directory: TempDir,
+    /// The submissions of the commands that [`Self::interrupt_command`] has killed.
+    killed_submissions: Mutex<Vec<Exchange>>,
 }
 
 impl User {
@@ -43,7 +46,12 @@ impl User {
         let mut network_file = network.devnet.network.clone();
         let gateways = Gateways::start(&mut network_file).await;
         let relay_proxy = start_relay(&gateways, &network.devnet).await;
-        let user = Self { gateways, relay_proxy, directory: tempfile::tempdir().unwrap() };
+        let user = Self {
+            gateways,
+            relay_proxy,
+            directory: tempfile::tempdir().unwrap(),
+            killed_submissions: Mutex::default(),
+        };
         user.write_file("network.json", serde_json::to_vec(&network_file).unwrap());
         let account = user.run_command(&["init", "--home-bank", &HOME_BANK.to_string()]).await;
         user.set_connection(None, TIMEOUT.as_secs() as u32);
@@ -64,7 +72,12 @@ impl User {
     pub async fn create_direct(network: &Network, amount: u64, proxy_address: Option<String>) -> Self {
         let network_file = &network.devnet.network;
         let gateways = Gateways::start(&mut network_file.clone()).await;
-        let user = Self { gateways, relay_proxy: None, directory: tempfile::tempdir().unwrap() };
+        let user = Self {
+            gateways,
+            relay_proxy: None,
+            directory: tempfile::tempdir().unwrap(),
+            killed_submissions: Mutex::default(),
+        };
         let settings = ConnectionSettings { proxy_address, allow_direct_connection: true, ..Default::default() };
         let (path, mnemonic) = (user.get_path("septet-wallet"), septet_wallet::generate_mnemonic());
         let wallet =
@@ -158,7 +171,12 @@ impl User {
         let interruption = Arc::new(Notify::new());
         let notifier = interruption.clone();
         let (sender, exchanges) = std::sync::mpsc::channel();
+        let killed_submissions = self.killed_submissions.lock().clone();
         self.gateways.set_policy(move |exchange| {
+            // A late request of an earlier command must not kill this one.
+            if killed_submissions.iter().any(|other| other.body == exchange.body) {
+                return Behavior::DropRequest;
+            }
             sender.send(exchange.clone()).ok();
             if !is_last(exchange) {
                 return Behavior::Forward;
@@ -172,6 +190,8 @@ impl User {
         };
         // A payment goes to three banks at once, so the killed command's other requests may still be in flight.
         let exchanges = Vec::from_iter(exchanges.try_iter());
+        let submissions = exchanges.iter().filter(|exchange| is_interrupted && exchange.is_submission());
+        self.killed_submissions.lock().extend(submissions.cloned());
         self.gateways.set_policy(move |exchange| {
             let is_same_command = |other: &Exchange| {
                 (other.bank, other.peer) == (exchange.bank, exchange.peer)

@@ -5,7 +5,7 @@ use crate::holds::KnownHolds;
 use crate::jobs::Jobs;
 use crate::notes::Notes;
 use crate::notices::Notices;
-use crate::payments::{Call, Payments};
+use crate::payments::{Call, CallLimits, Payments};
 use crate::records::{FORMAT_VERSION, WorkingValue};
 use crate::revocation::OtherAttempts;
 use crate::scan::{Poll, Scanner};
@@ -165,7 +165,13 @@ pub struct Account {
     pub(crate) importing_failing_ids: BTreeSet<PaymentId>,
     /// The anchor time of the last witness, if it showed that the account is frozen.
     pub(crate) frozen_time_ms: Option<u64>,
-    /// The time of the last step.
+    /// The latest block time that the driver has seen, or 0.
+    pub(crate) ledger_time_ms: u64,
+    /// The block time at which an anchor of `ledger_time_ms` expires, and with it a payment that starts now.
+    pub(crate) anchor_expiry_ms: Option<u64>,
+    /// The block time until which an attempt of a lost copy can commit.
+    pub(crate) other_attempts_expiry_ms: u64,
+    /// The time of the last step, or 0.
     time_ms: u64,
     /// The floor of a hold, if a witness has shown one since the last [`Input::Pay`].
     pub(crate) floor: Option<Amount>,
@@ -231,6 +237,9 @@ impl Account {
             import: Poll::default(),
             importing_failing_ids: BTreeSet::new(),
             frozen_time_ms: None,
+            ledger_time_ms: 0,
+            anchor_expiry_ms: None,
+            other_attempts_expiry_ms: 0,
             time_ms: 0,
             floor: None,
             may_burn: false,
@@ -244,7 +253,11 @@ impl Account {
                 WorkingValue::Progress(progress) => account.progress = progress,
                 WorkingValue::Chain(subaccount, chain) => account.chains[subaccount] = *chain,
                 WorkingValue::Note(position, note) => account.notes.load_note(position, note),
-                WorkingValue::Payment(payment) => account.payments.load_payment(*payment),
+                WorkingValue::PaymentWithoutExpiry(payment) => account.payments.load_payment(*payment),
+                WorkingValue::Payment(payment, expiry_ms) => {
+                    account.payments.load_payment(payment.with_expiry(expiry_ms))
+                }
+                WorkingValue::OtherAttemptsExpiry(expiry_ms) => account.other_attempts_expiry_ms = expiry_ms,
                 WorkingValue::Job(job) => account.jobs.load_job(job),
                 WorkingValue::NoticeV1(notice) => account.notices.load_notice(notice.into()),
                 WorkingValue::Notice(notice) => account.notices.load_notice(notice),
@@ -264,6 +277,8 @@ impl Account {
         account.payments.forget_unstarted_rows();
         // A process starts with requests that identify the wallet, or with another payment.
         account.chains.suspend_attempts();
+        // Only its submissions tell the age of a payment without an expiry.
+        account.payments.fill_expiries(|id| revocation::find_submission_expiry_ms(&account.chains, id).unwrap_or(0));
         Ok(account)
     }
 
@@ -293,6 +308,11 @@ impl Account {
     /// Changes [`Settings::max_delay_ms`] for the delays that start from now on.
     pub fn set_max_delay(&mut self, max_delay_ms: u32) {
         self.settings.max_delay_ms = max_delay_ms;
+    }
+
+    /// Sets the latest block time that the driver has seen. A payment expires `anchor_lifetime_ms` after its command.
+    pub fn set_ledger_time(&mut self, time_ms: u64, anchor_lifetime_ms: u64) {
+        (self.ledger_time_ms, self.anchor_expiry_ms) = (time_ms, Some(time_ms.saturating_add(anchor_lifetime_ms)));
     }
 
     /// Changes [`Settings::can_sweep`]. With `false`, the next step replaces each unsubmitted sweep by single absorptions.
@@ -334,6 +354,11 @@ impl Account {
     /// Returns the pending instruction that has either key of `id`.
     pub fn find_pending(&self, id: PaymentId) -> Option<&Instruction> {
         self.payments.get_instruction(self.payments.resolve_id(id)?)
+    }
+
+    /// Returns the id under which [`Input::PayUnnamed`] would pay `instruction`.
+    pub fn resolve_unnamed_id(&self, instruction: &Instruction) -> PaymentId {
+        self.payments.resolve_unnamed_id(instruction)
     }
 
     /// Returns the committed payment that has either key of `id`.
@@ -396,6 +421,11 @@ impl Account {
             self.apply_input(&mut step, input);
         }
         self.payments.resume_alias_calls(&mut step);
+        // An old copy of a parallel account could pay without a conflict, and so without finding the other copy.
+        if self.time_ms == 0 && self.progress.is_parallel && self.payments.has_resumed_payment() {
+            scan::mark_behind(&mut self);
+        }
+        revocation::date_other_attempts(&mut self, &mut step);
         revocation::finish_revocation(&mut self);
         planner::plan_attempts(&mut self, &mut step);
         attempts::start_due_requests(&mut self, &mut step);
@@ -415,11 +445,12 @@ impl Account {
         self.get_balance().total.saturating_sub(self.floor.map_or(0, u128::from))
     }
 
-    pub(crate) fn queue_calls(&mut self, step: &mut Step, calls: Vec<Call>) {
-        // A hold may have been lifted, and only a new witness shows that.
-        self.floor = None;
-        let funds = self.get_funds();
-        self.payments.queue_calls(step, calls, get_ledger_prefix(&self.identity.ledger.id), funds);
+    /// Returns the limits of a new command. A hold may have been lifted, so it counts only for a batch, which follows a sync.
+    pub(crate) fn reset_limits(&mut self, is_batch: bool) -> CallLimits {
+        let KnownHolds { held, seized, .. } = self.progress.holds;
+        self.floor = Some(Amount(held.0.saturating_add(seized.0))).filter(|&floor| is_batch && floor != Amount::ZERO);
+        let ledger_prefix = get_ledger_prefix(&self.identity.ledger.id);
+        CallLimits { ledger_prefix, funds: self.get_funds(), time_ms: self.ledger_time_ms }
     }
 
     fn queue_instructions(&mut self, step: &mut Step, instructions: Vec<Instruction>, is_row: bool) {
@@ -427,7 +458,11 @@ impl Account {
         if instructions.len() > 1 {
             self.progress.access_time_ms = step.time_ms;
         }
-        self.queue_calls(step, instructions.into_iter().map(|row| Call::new(row).with_row_flag(is_row)).collect());
+        let limits = self.reset_limits(is_row);
+        // Many payments can take hours, so the lifetime of each starts with its first attempt.
+        let expiry_ms = self.anchor_expiry_ms.filter(|_| instructions.len() == 1);
+        let calls = instructions.into_iter().map(|row| Call::for_command(row, is_row, expiry_ms));
+        self.payments.queue_calls(step, calls.collect(), &limits);
     }
 
     fn apply_input(&mut self, step: &mut Step, input: Input) {
@@ -441,9 +476,12 @@ impl Account {
             Input::Pay(instructions) => self.queue_instructions(step, instructions, false),
             Input::PayBatch(instructions) => self.queue_instructions(step, instructions, true),
             Input::PayUnnamed(instruction) => {
-                self.floor = None;
-                let funds = self.get_funds();
-                self.payments.queue_unnamed(step, instruction, get_ledger_prefix(&self.identity.ledger.id), funds);
+                let limits = self.reset_limits(false);
+                self.payments.queue_unnamed(
+                    step,
+                    Call::for_command(instruction, false, self.anchor_expiry_ms),
+                    &limits,
+                );
             }
             Input::Acknowledge(id) => self.payments.acknowledge_payment(step, id),
             Input::RecordMarker(id) => {
@@ -459,7 +497,7 @@ impl Account {
                 }
             }
             Input::Sync => self.scanner.request_scan(),
-            Input::RecordCopy => revocation::record_copy(self),
+            Input::RecordCopy => revocation::record_copy(self, step),
             Input::RevokeAttempts => revocation::request_revocation(self),
             Input::Import(history) => import::import_history(self, step, *history),
             Input::WatchRequest(request) => receiving::store_request(step, &request),

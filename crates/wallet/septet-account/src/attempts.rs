@@ -163,7 +163,10 @@ pub(crate) fn advance_attempt(
                 return;
             }
             if let Some(id) = attempt.payment.filter(|_| is_expired) {
-                account.payments.fail_payment(step, id, Failure::AnchorExpired);
+                // A repeated command has started a new lifetime, in which another attempt pays it.
+                if account.payments.is_expired(id, time_ms) {
+                    account.payments.fail_payment(step, id, Failure::AnchorExpired);
+                }
                 detach_payment(account, step, subaccount);
             }
             request_witness(account, step, subaccount);
@@ -254,7 +257,6 @@ fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount,
             delay_attempt(account, step, subaccount);
         }
         account.payments.fail_waiting_payments(step, Failure::Frozen);
-        account.payments.answer_alias_calls(step);
         return false;
     };
     let floor = if let FreezeWitness::Hold(hold) = freeze_witness { Some(hold.floor) } else { None };
@@ -265,6 +267,7 @@ fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount,
     }
     account.floor = floor;
 
+    payment.inspect(|&id| account.payments.start_lifetime(step, id, witness.anchor_expiry_ms));
     let instruction = payment.filter(|_| action == Action::Pay).and_then(|id| account.payments.get_instruction(id));
     let outflow = match action {
         Action::Move(amount) => amount.into(),
@@ -280,6 +283,8 @@ fn check_witness(account: &mut Account, step: &mut Step, subaccount: Subaccount,
     let failure = instruction.filter(|_| submissions.is_none()).and_then(|instruction| {
         Some((instruction.id, check_start(account, instruction, witness.anchor.time_ms).err()?))
     });
+    let expired = instruction.filter(|instruction| account.payments.is_expired(instruction.id, witness.anchor.time_ms));
+    let failure = expired.map(|instruction| (instruction.id, Failure::AnchorExpired)).or(failure);
     failure.inspect(|&(id, failure)| account.payments.fail_payment(step, id, failure));
     // Banks see a hold interrupt an attempt, as they see a freeze.
     if is_blocked && let Some(submissions) = &mut get_attempt(account, subaccount).submissions {

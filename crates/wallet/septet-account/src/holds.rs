@@ -9,8 +9,8 @@ use crate::step::Step;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Amount, HeldAmounts};
 
-/// The account's amounts in the freeze list, less those of the burns since. They decide no payment, since a lift may have
-/// lowered them: only the leaf in a witness does.
+/// The account's amounts in the freeze list, less those of the burns since. They decide only a batch, which follows a sync,
+/// since a lift may have lowered them. The leaf in a witness decides each payment.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct KnownHolds {
     /// The sum of the active holds.

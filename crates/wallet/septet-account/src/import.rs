@@ -6,7 +6,9 @@ use crate::payments::Call;
 use crate::receiving::{Reception, store_request};
 use crate::records::IndexKey;
 use crate::step::Step;
-use crate::{Account, Answer, HistoryEntry, Instruction, PaymentId, PaymentRequest, Terms, paid_ids, settlement};
+use crate::{
+    Account, Answer, Event, Failure, HistoryEntry, Instruction, PaymentId, PaymentRequest, Terms, paid_ids, settlement,
+};
 use septet_crypto::Note;
 
 /// A note that is part of the account's history under the first circuit.
@@ -89,8 +91,14 @@ pub(crate) fn import_history(account: &mut Account, step: &mut Step, history: Fi
         account.payments.add_unacknowledged(step, id, terms);
     }
     for instruction in history.pending {
-        if paid_ids::find_payment(step, instruction.id).is_none() {
-            account.queue_calls(step, vec![Call::new(instruction)]);
+        if paid_ids::find_payment(step, instruction.id).is_some() {
+            continue;
+        }
+        let (id, limits) = (instruction.id, account.reset_limits(false));
+        if !account.payments.queue_calls(step, vec![Call::new(instruction.clone())], &limits) {
+            // No command waits for the refusal.
+            step.report_event(Event::Abandoned(instruction.into(), Failure::Rejected));
+            step.report_event(Event::Failed(id, Failure::Rejected));
         }
     }
     let progress = &mut account.progress;

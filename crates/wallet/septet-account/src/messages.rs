@@ -23,12 +23,13 @@ pub enum Input {
     /// repeated at any time, and is how a driver learns a result that a crash has kept from it.
     Pay(Vec<Instruction>),
     /// Like [`Self::Pay`], but the next [`crate::Account::load`] forgets the rows that no bank or payee can have seen. A
-    /// user who interrupts a payroll can thus correct its unpaid rows.
+    /// user who interrupts a payroll can thus correct its unpaid rows. It must follow a sync, since the last
+    /// [`Self::UpdateHolds`] and the ledger's time decide whether all rows are covered and valid.
     PayBatch(Vec<Instruction>),
     /// Pays an instruction with a random id, which its caller cannot repeat after an interruption. Until the user has seen
     /// the result, an instruction with equal terms stands for the same payment, and pays nothing more.
     PayUnnamed(Instruction),
-    /// The user has seen the result of the unnamed payment with this [`SentPayment::id`].
+    /// The user has seen the unnamed payment with this [`SentPayment::id`], or its [`Event::Abandoned`].
     Acknowledge(PaymentId),
     /// Records on the ledger, in an operation that pays nothing, an id that no payment uses. Every copy of the wallet
     /// then has it after a scan, in [`crate::Account::has_marker`].
@@ -225,7 +226,7 @@ pub enum Failure {
     Frozen,
     #[error("the payment request has expired")]
     Expired,
-    #[error("the payment did not commit before its anchor expired")]
+    #[error("the payment did not commit in time, or the wallet was interrupted before it submitted the payment")]
     AnchorExpired,
     #[error("a freeze interrupted an earlier payment, so banks could attribute a withdrawal to this account")]
     LinkableWithdrawal { remaining_ms: u64 },
@@ -260,6 +261,8 @@ pub enum Refusal {
     IdConflict,
     #[error("more than {} payments would be pending", crate::MAX_PENDING_PAYMENTS)]
     TooManyPayments,
+    #[error("the payment request has expired")]
+    Expired,
 }
 
 /// Something to tell the user.
@@ -270,7 +273,7 @@ pub enum Event {
     Paid(PaymentId, SentPayment),
     /// An instruction has ended unpaid.
     Failed(PaymentId, Failure),
-    /// Precedes the [`Self::Failed`] of an instruction whose attempt has expired or was lost, which its caller may never see.
+    /// Precedes the [`Self::Failed`] of an instruction that has expired, was lost, or has outlived its command's process.
     Abandoned(Box<Instruction>, Failure),
     /// An [`Input::Pay`] is invalid because of the instruction with this id.
     Refused(PaymentId, Refusal),

@@ -25,23 +25,31 @@ pub(crate) struct Call {
     is_named: bool,
     /// Whether it comes from [`crate::Input::PayBatch`].
     is_row: bool,
+    /// The block time after which no attempt pays it. If it is `None`, the next witness sets it, as for a row.
+    #[borsh(skip)]
+    expiry_ms: Option<u64>,
+    /// Whether a command has asked for it since the wallet was loaded.
+    #[borsh(skip)]
+    is_commanded: bool,
 }
 
 impl Call {
+    /// Creates a call that the wallet takes over from its records.
     pub fn new(instruction: Instruction) -> Self {
         let is_named =
             instruction.get_request().is_none_or(|request| PaymentId::from_request(request) != instruction.id);
-        Self { result_id: instruction.id, is_named, is_row: false, instruction }
+        Self { result_id: instruction.id, is_named, is_row: false, expiry_ms: None, is_commanded: false, instruction }
     }
 
-    pub fn with_row_flag(self, is_row: bool) -> Self {
-        Self { is_row, ..self }
+    /// Creates the call of a command.
+    pub fn for_command(instruction: Instruction, is_row: bool, expiry_ms: Option<u64>) -> Self {
+        Self { is_row, expiry_ms, is_commanded: true, ..Self::new(instruction) }
     }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct PendingPayment {
-    /// The call whose instruction the attempts pay.
+    /// The call whose instruction the attempts pay. It has the lifetime of all calls.
     pub call: Call,
     /// The later calls that share a key with an earlier one.
     joined_calls: Vec<Call>,
@@ -52,6 +60,15 @@ pub(crate) struct PendingPayment {
 }
 
 impl PendingPayment {
+    pub fn with_expiry(mut self, expiry_ms: Option<u64>) -> Self {
+        self.call.expiry_ms = expiry_ms;
+        self
+    }
+
+    fn write_record(&self, step: &mut Step) {
+        step.write_working(WorkingValue::Payment(self.clone().into(), self.call.expiry_ms));
+    }
+
     fn list_calls(&self) -> impl Iterator<Item = &Call> {
         [&self.call].into_iter().chain(&self.joined_calls)
     }
@@ -149,6 +166,38 @@ impl Payments {
         self.release_payment(id);
     }
 
+    /// Gives each loaded payment without an expiry the one that `get_expiry_ms` returns.
+    pub fn fill_expiries(&mut self, get_expiry_ms: impl Fn(PaymentId) -> u64) {
+        self.pending.iter_mut().for_each(|(&id, payment)| _ = payment.call.expiry_ms.get_or_insert(get_expiry_ms(id)));
+    }
+
+    /// Lets the payment expire at block time `expiry_ms`, unless its lifetime has started.
+    pub fn start_lifetime(&mut self, step: &mut Step, id: PaymentId, expiry_ms: u64) {
+        if let Some(payment) = self.pending.get_mut(&id).filter(|payment| payment.call.expiry_ms.is_none()) {
+            payment.call.expiry_ms = Some(expiry_ms);
+            payment.write_record(step);
+        }
+    }
+
+    pub fn is_expired(&self, id: PaymentId, time_ms: u64) -> bool {
+        self.pending.get(&id).and_then(|payment| payment.call.expiry_ms).is_some_and(|expiry_ms| time_ms > expiry_ms)
+    }
+
+    /// Returns whether a payment waits that no command has asked for since the wallet was loaded.
+    pub fn has_resumed_payment(&self) -> bool {
+        self.waiting.values().any(|id| !self.pending[id].call.is_commanded)
+    }
+
+    /// Ends the lifetime of each payment that no command has asked for since the wallet was loaded, unless `is_kept`.
+    pub fn expire_resumed_payments(&mut self, step: &mut Step, is_kept: impl Fn(PaymentId) -> bool) {
+        for (&id, payment) in &mut self.pending {
+            if !payment.call.is_commanded && payment.call.expiry_ms != Some(0) && !is_kept(id) {
+                payment.call.expiry_ms = Some(0);
+                payment.write_record(step);
+            }
+        }
+    }
+
     /// Forgets the rows of batches that no saved attempt holds, unless one has ended with a failure to report.
     pub fn forget_unstarted_rows(&mut self) {
         let is_unstarted = |id: &PaymentId| {
@@ -179,21 +228,26 @@ impl Payments {
         }
     }
 
-    /// Queues an instruction with a random id, under the id of an equal one that the user has not acknowledged.
-    pub fn queue_unnamed(&mut self, step: &mut Step, instruction: Instruction, ledger_prefix: [u8; 4], funds: u128) {
-        let (result_id, terms) = (instruction.id, instruction.to_terms());
-        let id = self.unacknowledged.iter().find(|(_, other)| **other == terms).map_or(result_id, |(&id, _)| id);
-        let call = Call { instruction: Instruction { id, ..instruction }, result_id, is_named: false, is_row: false };
-        if self.queue_calls(step, vec![call], ledger_prefix, funds) {
+    /// Returns the id of the unacknowledged payment that the unnamed `instruction` repeats, or else its own.
+    pub fn resolve_unnamed_id(&self, instruction: &Instruction) -> PaymentId {
+        let terms = instruction.to_terms();
+        self.unacknowledged.iter().find(|(_, other)| **other == terms).map_or(instruction.id, |(&id, _)| id)
+    }
+
+    /// Queues a call with a random id, under the id of an equal one that the user has not acknowledged.
+    pub fn queue_unnamed(&mut self, step: &mut Step, call: Call, limits: &CallLimits) {
+        let (id, terms) = (self.resolve_unnamed_id(&call.instruction), call.instruction.to_terms());
+        let call = Call { instruction: Instruction { id, ..call.instruction }, is_named: false, ..call };
+        if self.queue_calls(step, vec![call], limits) {
             self.add_unacknowledged(step, id, terms);
         }
     }
 
-    /// Queues the new ones among `calls`, which `funds` must cover together with all pending payments. Returns whether
+    /// Queues the new ones among `calls`, which the funds must cover together with all pending payments. Returns whether
     /// all are valid.
-    pub fn queue_calls(&mut self, step: &mut Step, calls: Vec<Call>, ledger_prefix: [u8; 4], funds: u128) -> bool {
+    pub fn queue_calls(&mut self, step: &mut Step, calls: Vec<Call>, limits: &CallLimits) -> bool {
         let (mut keys, mut new_count, mut total) = (BTreeSet::new(), 0, 0);
-        for Call { instruction, result_id, .. } in &calls {
+        for call @ Call { instruction, result_id, .. } in &calls {
             let sent = paid_ids::find_payment(step, instruction.id);
             let pending = self.resolve_id(instruction.id).filter(|_| sent.is_none()).map(|id| &self.pending[&id]);
             let known_terms =
@@ -207,9 +261,10 @@ impl Payments {
                     .filter(|payment| payment.joined_calls.len() >= MAX_CALL_COUNT)
                     .map(|_| Refusal::TooManyCalls),
                 None if self.pending.len() + new_count >= MAX_PENDING_PAYMENTS => Some(Refusal::TooManyPayments),
-                None => check_instruction(instruction, ledger_prefix).err(),
+                None => check_call(call, limits).err(),
             };
             if let Some(refusal) = refusal {
+                self.name_paid_calls(step, &calls);
                 step.report_event(Event::Refused(*result_id, refusal));
                 return false;
             }
@@ -217,7 +272,7 @@ impl Payments {
                 (new_count, total) = (new_count + 1, total + u128::from(instruction.amount));
             }
         }
-        let failure = (self.total + total > funds).then_some(Failure::InsufficientFunds);
+        let failure = (self.total + total > limits.funds).then_some(Failure::InsufficientFunds);
         let command_number = self.next_command_number;
         // The requests that expire first are paid first.
         let mut calls = calls;
@@ -228,6 +283,28 @@ impl Payments {
         true
     }
 
+    /// Records the names of the paid calls of a refused command, because its caller counts those as paid.
+    fn name_paid_calls(&mut self, step: &mut Step, calls: &[Call]) {
+        let mut call_counts = BTreeMap::<_, usize>::new();
+        calls.iter().for_each(|call| *call_counts.entry(call.instruction.id.get_request_key()).or_default() += 1);
+        // A request that occurs twice must not take two names.
+        for call in calls.iter().filter(|call| call_counts[&call.instruction.id.get_request_key()] == 1) {
+            let sent = paid_ids::find_payment(step, call.instruction.id);
+            if let Some(sent) = sent.filter(|sent| sent.terms == call.instruction.to_terms()) {
+                self.name_payment(step, call, &sent);
+            }
+        }
+    }
+
+    /// Makes the id of `call` an alias of `sent`, if it is a new name of that request.
+    fn name_payment(&mut self, step: &mut Step, call: &Call, sent: &SentPayment) {
+        let id = call.instruction.id;
+        let is_new_name = !paid_ids::has_caller_key(step, id.get_caller_key());
+        if call.is_named && id.is_alias_of(sent.id) && paid_ids::add_alias(step, id) && is_new_name {
+            self.add_unrecorded_alias(step, id);
+        }
+    }
+
     /// Answers `call` if it is paid, and otherwise joins it to a pending payment or makes it one.
     fn add_call(&mut self, step: &mut Step, call: Call, order: (u64, u32), failure: Option<Failure>) {
         if let Some(sent) = paid_ids::find_payment(step, call.instruction.id) {
@@ -236,11 +313,20 @@ impl Payments {
         let Some(id) = self.resolve_id(call.instruction.id) else {
             return self.save_payment(step, PendingPayment { call, joined_calls: Vec::new(), order, failure });
         };
+        let is_failing = self.failing.contains(&id);
         let payment = self.pending.get_mut(&id).expect("a resolved id is pending");
+        // A repeated command starts a new lifetime, and the expiry or the freeze of an earlier one does not end it.
+        payment.call.expiry_ms = payment.call.expiry_ms.zip(call.expiry_ms).map(|(first, second)| first.max(second));
+        payment.call.is_commanded |= call.is_commanded;
+        let is_outdated = matches!(payment.failure, Some(Failure::AnchorExpired | Failure::Frozen));
+        let is_renewed = is_failing && is_outdated && call.is_commanded;
         if payment.list_calls().all(|other| other.result_id != call.result_id) {
             self.keys.insert((call.instruction.id.get_caller_key(), id));
             payment.joined_calls.push(call);
-            step.write_working(WorkingValue::Payment(payment.clone().into()));
+        }
+        payment.write_record(step);
+        if is_renewed && let Some(payment) = self.unload_payment(id) {
+            self.save_payment(step, PendingPayment { order, failure, ..payment });
         }
     }
 
@@ -252,15 +338,13 @@ impl Payments {
         if call.result_id != id && is_old {
             return step.report_event(Event::Failed(call.result_id, Failure::PossibleDuplicate(sent.reference)));
         }
-        let is_new_name = !paid_ids::has_caller_key(step, id.get_caller_key());
-        if call.is_named && id.is_alias_of(sent.id) && paid_ids::add_alias(step, id) && is_new_name {
-            self.add_unrecorded_alias(step, id);
-        }
-        // A restore would pay the name again until the ledger has it.
+        self.name_payment(step, call, &sent);
+        // A restore would pay the name again until the ledger has it, which a freeze delays.
         match self.unrecorded_aliases.get_mut(&id.get_caller_key()) {
             Some((_, calls)) if calls.iter().any(|other| other.result_id == call.result_id) => {}
             Some((_, calls)) if calls.len() < MAX_CALL_COUNT => calls.push(call.clone()),
-            _ => step.report_event(Event::Paid(call.result_id, sent)),
+            Some(_) => step.report_event(Event::Refused(call.result_id, Refusal::TooManyCalls)),
+            None => step.report_event(Event::Paid(call.result_id, sent)),
         }
     }
 
@@ -294,16 +378,6 @@ impl Payments {
     pub fn resume_alias_calls(&mut self, step: &mut Step) {
         for call in std::mem::take(&mut self.resumed_calls) {
             self.add_call(step, call, (self.next_command_number, 0), None);
-        }
-    }
-
-    /// Reports the payments of all calls that wait for an alias, which a frozen account cannot record.
-    pub fn answer_alias_calls(&mut self, step: &mut Step) {
-        for call in self.unrecorded_aliases.values_mut().flat_map(|(_, calls)| calls.drain(..)) {
-            match paid_ids::find_payment(step, call.instruction.id) {
-                Some(sent) => step.report_event(Event::Paid(call.result_id, sent)),
-                None => self.resumed_calls.push(call),
-            }
         }
     }
 
@@ -342,7 +416,7 @@ impl Payments {
             return;
         }
         payment.failure = Some(failure);
-        step.write_working(WorkingValue::Payment(payment.clone().into()));
+        payment.write_record(step);
         if self.waiting.remove(&payment.order).is_some() {
             self.failing.insert(id);
         }
@@ -379,8 +453,10 @@ impl Payments {
     }
 
     fn report_failure(&mut self, step: &mut Step, payment: &PendingPayment, failure: Failure) {
-        self.acknowledge_payment(step, payment.call.instruction.id);
-        if matches!(failure, Failure::AnchorExpired | Failure::Lost) {
+        if payment.call.is_commanded && !matches!(failure, Failure::AnchorExpired | Failure::Lost) {
+            self.acknowledge_payment(step, payment.call.instruction.id);
+        } else {
+            // Until the user has seen this failure, a repetition takes the same id, which shows that it is outdated.
             step.report_event(Event::Abandoned(payment.call.instruction.clone().into(), failure));
         }
         payment.list_calls().for_each(|call| step.report_event(Event::Failed(call.result_id, failure)));
@@ -393,14 +469,15 @@ impl Payments {
         let is_paid = |call: &mut Call| paid_ids::find_payment(step, call.instruction.id).is_some();
         let paid: Vec<_> = payment.joined_calls.extract_if(.., is_paid).collect();
         self.keys.extend(payment.list_keys().map(|key| (key, id)));
-        step.write_working(WorkingValue::Payment(payment.clone().into()));
+        payment.write_record(step);
         paid.into_iter().for_each(|call| self.add_call(step, call, (self.next_command_number, 0), None));
     }
 
     /// Ends a payment that no attempt holds, and of which a key is now paid. A call without such a key is queued again.
     pub fn finish_payment(&mut self, step: &mut Step, id: PaymentId) {
         let Some(PendingPayment { call, joined_calls, failure, .. }) = self.remove_payment(step, id) else { return };
-        let calls = [call].into_iter().chain(joined_calls);
+        let Call { expiry_ms, is_commanded, .. } = call;
+        let calls = [call].into_iter().chain(joined_calls).map(|call| Call { expiry_ms, is_commanded, ..call });
         let (paid, unpaid): (Vec<_>, Vec<_>) =
             calls.partition(|call| paid_ids::find_payment(step, call.instruction.id).is_some());
         // The paid calls come first, because their aliases can pay the others.
@@ -410,7 +487,7 @@ impl Payments {
     }
 
     fn save_payment(&mut self, step: &mut Step, payment: PendingPayment) {
-        step.write_working(WorkingValue::Payment(payment.clone().into()));
+        payment.write_record(step);
         self.load_payment(payment);
     }
 
@@ -427,10 +504,20 @@ impl Payments {
     }
 }
 
-fn check_instruction(instruction: &Instruction, ledger_prefix: [u8; 4]) -> Result<(), Refusal> {
+/// What a new call is checked against.
+pub(crate) struct CallLimits {
+    pub ledger_prefix: [u8; 4],
+    pub funds: u128,
+    /// The latest block time that the wallet knows.
+    pub time_ms: u64,
+}
+
+fn check_call(Call { instruction, is_row, .. }: &Call, limits: &CallLimits) -> Result<(), Refusal> {
     match &instruction.recipient {
         _ if instruction.amount.0 == 0 => Err(Refusal::ZeroAmount),
-        Recipient::Request(request) if request.ledger_prefix != ledger_prefix => Err(Refusal::WrongLedger),
+        Recipient::Request(request) if request.ledger_prefix != limits.ledger_prefix => Err(Refusal::WrongLedger),
+        // A batch follows a scan. A single call fails only after one, since another copy may have paid its request.
+        _ if *is_row && limits.time_ms >= instruction.get_expiry_ms() => Err(Refusal::Expired),
         Recipient::Withdrawal { beneficiary, .. } => {
             beneficiary.as_str().parse::<Beneficiary>().map(drop).map_err(Refusal::InvalidBeneficiary)
         }

@@ -227,6 +227,10 @@ fn plan_merge(account: &mut Account, step: &mut Step, idle: &[Subaccount]) -> bo
 fn plan_next_payment(account: &mut Account, step: &mut Step) -> bool {
     let Some(instruction) = account.payments.get_next_waiting() else { return false };
     let (id, amount) = (instruction.id, u128::from(instruction.amount));
+    if account.payments.is_expired(id, account.ledger_time_ms) {
+        account.payments.fail_payment(step, id, Failure::AnchorExpired);
+        return true;
+    }
     if exceeds_group_limit(step, instruction) {
         account.payments.fail_payment(step, id, Failure::GroupLimit);
         return true;

@@ -74,6 +74,7 @@ pub(crate) enum WorkingKey {
     Notice(NoteCommitment),
     Unacknowledged(PaymentId),
     UnrecordedAlias(PaymentId),
+    OtherAttemptsExpiry,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -81,12 +82,16 @@ pub(crate) enum WorkingValue {
     Progress(Progress),
     Chain(Subaccount, Box<Chain>),
     Note(u64, UnspentNote),
-    Payment(Box<PendingPayment>),
+    /// The payment of version 0.4.0, which is only read.
+    PaymentWithoutExpiry(Box<PendingPayment>),
     Job(Job),
     NoticeV1(PendingNoticeV1),
     Unacknowledged(PaymentId, Terms),
     UnrecordedAlias(PaymentId),
     Notice(PendingNotice),
+    /// A pending payment, and the block time at which it expires.
+    Payment(Box<PendingPayment>, Option<u64>),
+    OtherAttemptsExpiry(u64),
 }
 
 impl WorkingValue {
@@ -95,7 +100,10 @@ impl WorkingValue {
             Self::Progress(_) => WorkingKey::Progress,
             Self::Chain(subaccount, _) => WorkingKey::Chain(*subaccount),
             Self::Note(position, _) => WorkingKey::Note(*position),
-            Self::Payment(payment) => WorkingKey::Payment(payment.call.instruction.id),
+            Self::PaymentWithoutExpiry(payment) | Self::Payment(payment, _) => {
+                WorkingKey::Payment(payment.call.instruction.id)
+            }
+            Self::OtherAttemptsExpiry(_) => WorkingKey::OtherAttemptsExpiry,
             Self::Job(job) => WorkingKey::Job(job.get_id()),
             Self::NoticeV1(notice) => WorkingKey::Notice(PendingNotice::from(*notice).get_commitment()),
             Self::Notice(notice) => WorkingKey::Notice(notice.get_commitment()),

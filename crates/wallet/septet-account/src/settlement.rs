@@ -52,13 +52,13 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
     if is_next {
         account.chains[state.subaccount].head =
             Some(Head { state, position, sequence, time_ms, settlement_time_ms, gathering_start_ms, is_parallel });
+        attempts::end_attempt(account, step, state.subaccount);
         if !is_own {
-            revocation::record_copy(account);
+            revocation::record_copy(account, step);
             if (state.subaccount, state.counter) == (Subaccount::MAIN, 1) {
                 step.report_event(crate::Event::FoundOpening);
             }
         }
-        attempts::end_attempt(account, step, state.subaccount);
         for &position in &absorbed_positions {
             if !spend_note(account, step, position, false) {
                 account.jobs.add_job(step, Job::ReadOutput(position));

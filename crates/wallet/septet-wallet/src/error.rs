@@ -89,6 +89,7 @@ impl From<Refusal> for WalletError {
     fn from(refusal: Refusal) -> Self {
         match refusal {
             Refusal::IdConflict => Self::IdConflict,
+            Refusal::Expired => Self::ExpiredRequest,
             refusal => Self::from_invalid_input(refusal),
         }
     }

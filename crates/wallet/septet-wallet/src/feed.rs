@@ -20,7 +20,7 @@ pub enum FeedEvent {
     Failed(PaymentId, Failure),
     /// A restart of the ledger has removed an entry from the history.
     Lost(HistoryEntry),
-    /// Has the instruction of the [`Self::Failed`] that follows, if its attempt has expired or a restart has lost it.
+    /// Has the instruction of the [`Self::Failed`] that follows, if no command may have reported that failure.
     Abandoned(Box<Instruction>, Failure),
 }
 

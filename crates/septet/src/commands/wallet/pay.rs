@@ -12,6 +12,7 @@ use septet_wallet::{
 use serde_json::json;
 use std::fmt::Write;
 use std::path::{Path, PathBuf};
+use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(Args)]
 pub struct Pay {
@@ -121,10 +122,10 @@ impl CreateReturnClaim {
     }
 }
 
-/// Gives the receipts time to reach the payees, and closes the wallet.
+/// Gives the receipts time to reach the payees.
 ///
 /// If another copy had made the payment, this one may still have to replace an attempt that banks have seen.
-pub(super) async fn finish_payments(context: &Context, wallet: &Wallet, has_repetition: bool) -> Result<()> {
+pub(super) async fn finish_payments(context: &Context, wallet: &Wallet, has_repetition: bool) {
     if has_repetition {
         wallet.wait_for_operations().await;
     }
@@ -135,7 +136,19 @@ pub(super) async fn finish_payments(context: &Context, wallet: &Wallet, has_repe
              it arrives, and `septet wallet receipt` writes a file that the payee can import."
         ));
     }
-    Ok(wallet.close()?)
+}
+
+/// Ends the command. From the acknowledgement of the payment `id` on, a repetition pays again, so neither a signal nor
+/// an error may then give the process the exit status of an interruption.
+async fn acknowledge_payment(context: &Context, wallet: &Wallet, id: PaymentId) -> Result<()> {
+    for kind in [SignalKind::hangup(), SignalKind::interrupt(), SignalKind::terminate()] {
+        // The handler stays after its receiver is dropped.
+        drop(signal(kind)?);
+    }
+    if let Err(error) = wallet.acknowledge_payment(id).await.and(wallet.close()) {
+        context.output.print_notice(format!("The payment is complete, but the wallet cannot be saved: {error}"));
+    }
+    Ok(())
 }
 
 async fn pay_instruction(
@@ -160,8 +173,9 @@ async fn pay_instruction(
     print_payment(context, wallet, &paid)
         .with_context(|| format!("{reference} is paid, but its result cannot be printed"))?;
     let (id, entries) = (paid.payment.id, [HistoryEntry::Sent(paid.payment)]);
-    tokio::try_join!(wallet.acknowledge_payment(id), wallet.mark_entries_reported(&entries))?;
-    finish_payments(context, wallet, paid.was_already_paid).await
+    wallet.mark_entries_reported(&entries).await?;
+    finish_payments(context, wallet, paid.was_already_paid).await;
+    acknowledge_payment(context, wallet, id).await
 }
 
 fn print_payment(context: &Context, wallet: &Wallet, paid: &Paid) -> Result<()> {

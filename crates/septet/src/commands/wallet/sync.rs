@@ -5,6 +5,7 @@ use super::report::{BalanceReport, HistoryRow};
 use anyhow::Result;
 use septet_wallet::{Destination, Failure, FeedEvent, HistoryEntry, Instruction, Options, SyncOptions, Wallet};
 use serde_json::{Value, json};
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
 
 #[derive(clap::Args)]
@@ -47,18 +48,42 @@ pub(super) async fn finish_sync(context: &Context, wallet: &Wallet, pending: &[I
     let result = wallet.complete_pending_work().await;
     drop(progress);
     let (events, cursor) = wallet.list_unreported_events().await?;
-    // Another command can have ended an attempt, and can have paid its id since.
-    let mut pending = pending.to_vec();
-    for event in &events {
-        if let FeedEvent::Abandoned(instruction, _) = event
-            && wallet.find_payment(instruction.id).await?.is_none()
-        {
-            pending.push((**instruction).clone());
+    let unpaid = list_unpaid(wallet, &events, pending).await?;
+    print_report(context, wallet, &events, &unpaid)?;
+    wallet.mark_events_reported(cursor).await?;
+    for (instruction, _) in unpaid {
+        wallet.acknowledge_payment(instruction.id).await?;
+    }
+    Ok(result.and(wallet.close())?)
+}
+
+/// Lists the payments that were `pending` or that no command has reported, each with its last failure among `events`.
+/// It omits those that a later command has paid or has made pending again.
+async fn list_unpaid<'a>(
+    wallet: &Wallet,
+    events: &'a [FeedEvent],
+    pending: &'a [Instruction],
+) -> Result<Vec<(&'a Instruction, Failure)>> {
+    let mut instructions: BTreeMap<_, _> = pending.iter().map(|instruction| (instruction.id, instruction)).collect();
+    let mut failures = BTreeMap::new();
+    for (index, event) in events.iter().enumerate() {
+        match event {
+            FeedEvent::Abandoned(instruction, _) => _ = instructions.insert(instruction.id, instruction),
+            FeedEvent::Failed(id, failure) => _ = failures.insert(*id, (index, *failure)),
+            _ => {}
         }
     }
-    print_report(context, wallet, &events, &pending)?;
-    wallet.mark_events_reported(cursor).await?;
-    Ok(result.and(wallet.close())?)
+    let pending_keys: BTreeSet<_> = wallet.list_pending().await?.iter().flat_map(|other| other.id.to_keys()).collect();
+    let mut unpaid = BTreeMap::new();
+    for (id, (index, failure)) in failures {
+        let Some(&instruction) = instructions.get(&id) else { continue };
+        let payment = wallet.find_payment(id).await?;
+        let is_paid = payment.is_some_and(|payment| payment.terms == instruction.to_terms());
+        if !is_paid && !id.to_keys().iter().any(|key| pending_keys.contains(key)) {
+            unpaid.insert(index, (instruction, failure));
+        }
+    }
+    Ok(unpaid.into_values().collect())
 }
 
 fn describe_unpaid(instruction: &Instruction, failure: Failure) -> Value {
@@ -75,8 +100,13 @@ fn describe_unpaid(instruction: &Instruction, failure: Failure) -> Value {
     value
 }
 
-fn print_report(context: &Context, wallet: &Wallet, events: &[FeedEvent], pending: &[Instruction]) -> Result<()> {
-    let (mut new_entries, mut lost_rows, mut unpaid) = (Vec::<&HistoryEntry>::new(), Vec::new(), Vec::new());
+fn print_report(
+    context: &Context,
+    wallet: &Wallet,
+    events: &[FeedEvent],
+    unpaid: &[(&Instruction, Failure)],
+) -> Result<()> {
+    let (mut new_entries, mut lost_rows) = (Vec::<&HistoryEntry>::new(), Vec::new());
     for event in events {
         match event {
             FeedEvent::Recorded(entry) => new_entries.push(entry),
@@ -84,16 +114,13 @@ fn print_report(context: &Context, wallet: &Wallet, events: &[FeedEvent], pendin
                 new_entries.retain(|other| *other != entry);
                 lost_rows.push(HistoryRow::new(wallet, entry));
             }
-            FeedEvent::Abandoned(..) => {}
-            FeedEvent::Failed(id, failure) => {
-                unpaid.extend(pending.iter().find(|instruction| instruction.id == *id).map(|found| (found, *failure)));
-            }
+            FeedEvent::Abandoned(..) | FeedEvent::Failed(..) => {}
         }
     }
     let mut rows: Vec<_> = new_entries.into_iter().map(|entry| HistoryRow::new(wallet, entry)).collect();
     rows.sort_by_key(HistoryRow::get_sequence);
     let mut text: String = rows.iter().map(HistoryRow::to_string).collect();
-    for (instruction, failure) in &unpaid {
+    for (instruction, failure) in unpaid {
         let amount = wallet.get_genesis().currency.format_amount(instruction.amount);
         writeln!(text, "A payment of {amount} has ended unpaid: {failure}. The amount is available again.")?;
     }
@@ -103,8 +130,7 @@ fn print_report(context: &Context, wallet: &Wallet, events: &[FeedEvent], pendin
     }
     let status = wallet.get_status();
     let balance = BalanceReport::new(wallet, status);
-    let unpaid: Vec<_> =
-        unpaid.into_iter().map(|(instruction, failure)| describe_unpaid(instruction, failure)).collect();
+    let unpaid: Vec<_> = unpaid.iter().map(|&(instruction, failure)| describe_unpaid(instruction, failure)).collect();
     let value = json!({
         "new_entries": rows,
         "expired_payments": unpaid,

@@ -1,6 +1,6 @@
 //! Each request and each name is paid once, by any copy.
 
-use crate::ledger::{Restriction, compute_body_hash};
+use crate::ledger::{ANCHOR_LIFETIME_MS, Restriction, compute_body_hash};
 use crate::setup::*;
 use crate::world::{Disk, World, create_id, create_payment, derive_keys};
 use rand::RngExt;
@@ -198,6 +198,66 @@ fn pays_only_the_missing_rows_of_an_edited_batch() {
 }
 
 #[test]
+fn keeps_the_name_of_a_paid_request_in_a_conflicting_batch() {
+    let mut world = create_world(SHOP, 1_000);
+    let [paid, reissued] = [0, 1].map(|number| pay_request(&world.create_request(2, number, 100, u64::MAX)));
+    assert_eq!(run_batch(&mut world, "January", &[create_payment(0, 1, 50)]), Ok(1));
+    assert_eq!(run_payments(&mut world, PAYER, vec![paid.clone()]), [Ok(100)]);
+    assert_eq!(run_batch(&mut world, "January", &[create_payment(0, 1, 60), paid]), Err("IdConflict".to_owned()));
+    restore_wallet(&mut world, PAYER);
+    assert_eq!(run_batch(&mut world, "January", &[create_payment(0, 1, 50), reissued]), Ok(0));
+}
+
+#[test]
+fn pays_no_row_of_a_batch_that_a_hold_leaves_uncovered() {
+    let mut world = create_world(SHOP, 1_000);
+    set_restriction(&mut world, Restriction::Held(750));
+    world.read_freeze_list(PAYER);
+    for (row_count, expected) in [(4, Err(Failure::InsufficientFunds)), (2, Ok(100))] {
+        let rows = assign_ids(&mut world, "January", &vec![create_payment(0, 1, 100); row_count], RowCheck::None);
+        world.wallets[PAYER].inputs.push(Input::PayBatch(rows.unwrap()));
+        world.run_until_idle();
+        assert_eq!(take_results(&mut world, PAYER), vec![expected; row_count]);
+    }
+}
+
+#[test]
+fn pays_no_row_of_a_batch_with_an_expired_request() {
+    let mut world = create_world(SHOP, 1_000);
+    let expired = pay_request(&world.create_request(2, 0, 100, world.ledger.time_ms / 1_000));
+    let rows = assign_ids(&mut world, "January", &[create_payment(0, 1, 50), expired], RowCheck::None).unwrap();
+    world.wallets[PAYER].inputs.push(Input::PayBatch(rows.clone()));
+    world.run_until_idle();
+    assert_eq!(count_payments(&world), 0);
+    assert!(matches!(world.wallets[PAYER].events.last(), Some(Event::Refused(id, _)) if *id == rows[1].id));
+}
+
+/// The second command names the pending request, and is killed at each point after its first step. The submissions of
+/// both killed commands reach the ledger at each point of the third command, which has a reissued request.
+#[test]
+fn pays_no_reissued_request_after_a_killed_command_has_named_the_pending_one() {
+    for (kill_tick_count, commit_tick_count) in (0..12).flat_map(|first| (0..12).map(move |second| (first, second))) {
+        let mut world = create_world(Settings { max_delay_ms: 0, ..Settings::default() }, 100);
+        let [first, second] = [0, 1].map(|number| pay_request(&world.create_request(1, number, 5, u64::MAX)));
+        let run_command = |world: &mut World, instruction: Instruction, tick_count: u32| {
+            world.messages.clear();
+            world.replace_disk(PAYER, world.wallets[PAYER].disk.clone());
+            world.pay_instructions(PAYER, vec![instruction]);
+            world.run_steps();
+            (0..tick_count).for_each(|_| _ = world.run_tick());
+        };
+        run_command(&mut world, first.clone(), 0);
+        world.run_until(has_submission);
+        run_command(&mut world, first.with_id(create_id(1)), kill_tick_count);
+        let submissions = world.replays.clone();
+        run_command(&mut world, second.with_id(create_id(1)), commit_tick_count);
+        submissions.iter().for_each(|(body, proof)| drop(world.ledger.submit_operation(body, proof)));
+        world.run_until_idle();
+        assert_eq!(count_payments(&world), 1, "{kill_tick_count}, {commit_tick_count}");
+    }
+}
+
+#[test]
 fn pays_each_equal_row_of_each_batch_once() {
     let mut world = create_world(SHOP, 1_000);
     let request = world.create_request(1, 0, 5, u64::MAX);
@@ -331,6 +391,18 @@ fn keeps_the_limit_of_a_group_in_two_running_copies() {
         world.run_steps();
         world.fault_rate = 0.05 * (seed % 2) as f64;
         world.run_until_idle();
+        // A process that was killed resumes no unsubmitted payment, so its caller repeats the command.
+        world.fault_rate = 0.0;
+        for index in [PAYER, copy] {
+            let events = &mut world.wallets[index].events;
+            events.retain(|event| !matches!(event, Event::Failed(_, Failure::AnchorExpired)));
+            let get_instruction = |event: &Event| match event {
+                Event::Abandoned(instruction, Failure::AnchorExpired) => Some((**instruction).clone()),
+                _ => None,
+            };
+            let instructions = events.iter().filter_map(get_instruction).collect();
+            world.pay_instructions(index, instructions);
+        }
         world.check_final_state();
         assert_eq!(count_payments(&world) - previous_count, 3, "seed {seed}");
         let results = [PAYER, copy].map(|index| take_results(&mut world, index)).concat();
@@ -359,14 +431,15 @@ fn reports_a_second_name_of_a_paid_request_only_when_a_restore_knows_it() {
     }
 }
 
-/// Names a paid request while the account is frozen, and returns the id.
+/// Names a paid request while the account is frozen, and returns the id. The call gets no result.
 fn name_request_while_frozen(world: &mut World) -> PaymentId {
     let instruction = pay_request(&world.create_request(1, 0, 5, u64::MAX));
     assert_eq!(run_payments(world, PAYER, vec![instruction.clone()]), [Ok(5)]);
     set_restriction(world, Restriction::Frozen);
     world.pay_instructions(PAYER, vec![instruction.with_id(create_id(1))]);
-    world.run_until(|world| !world.wallets[PAYER].events.is_empty());
-    assert_eq!(take_results(world, PAYER), [Ok(5)]);
+    let end_time_ms = world.ledger.time_ms + 60_000;
+    world.run_until(|world| world.ledger.time_ms > end_time_ms);
+    assert_eq!(take_results(world, PAYER), []);
     set_restriction(world, Restriction::Unrestricted);
     create_id(1)
 }
@@ -466,10 +539,12 @@ fn finds_a_marker_after_a_restore_and_lost_blocks() {
 
 /// A frozen account can write nothing to the ledger, and here no host has its snapshot.
 #[test]
-#[should_panic(expected = "the name is paid again")]
-fn known_issue_restore_knows_a_name_that_was_given_during_a_freeze() {
+fn reports_a_name_that_was_given_during_a_freeze_only_when_a_restore_knows_it() {
     let mut world = create_world(Settings::default(), 100);
     let id = name_request_while_frozen(&mut world);
+    world.run_until(|world| !world.wallets[PAYER].events.is_empty());
+    assert_eq!(take_results(&mut world, PAYER), [Ok(5)]);
+    world.messages.clear();
     restore_wallet(&mut world, PAYER);
     let instruction = pay_request(&world.create_request(1, 1, 5, u64::MAX)).with_id(id);
     run_payments(&mut world, PAYER, vec![instruction]);
@@ -530,16 +605,31 @@ fn knows_every_payment_of_a_lost_copy_after_a_revocation() {
 
 /// A frozen account can consume no state, and the lift restores the freeze root of the lost copy's proof.
 #[test]
-#[should_panic(expected = "the failed payment has committed")]
-fn known_issue_frozen_copy_reports_no_failure_while_a_lost_payment_can_commit() {
+fn reports_no_failure_of_a_frozen_copy_while_a_lost_payment_can_commit() {
     let mut world = create_world(Settings::default(), 100);
     let backup = world.wallets[PAYER].disk.clone();
     let submissions = lose_submitted_payments(&mut world, Some(backup), 1);
     set_restriction(&mut world, Restriction::Frozen);
-    assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 30)]), [Err(Failure::Frozen)]);
+    world.pay_instructions(PAYER, vec![create_payment(1, 1, 30)]);
+    let start_ms = world.ledger.time_ms;
+    world.run_until(|world| world.wallets[PAYER].events.iter().any(|event| matches!(event, Event::Failed(..))));
+    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::Frozen)]);
+    assert!(world.ledger.time_ms < start_ms + 2 * ANCHOR_LIFETIME_MS);
     set_restriction(&mut world, Restriction::Unrestricted);
     world.ledger.submit_operation(&submissions[0].0, &submissions[0].1);
     assert_eq!(count_payments(&world), 0, "the failed payment has committed");
+}
+
+#[test]
+fn pays_a_repetition_after_the_freeze_that_has_delayed_its_failure() {
+    let mut world = create_world(Settings::default(), 100);
+    world.replace_disk(PAYER, world.wallets[PAYER].disk.clone());
+    set_restriction(&mut world, Restriction::Frozen);
+    world.pay_instructions(PAYER, vec![create_payment(1, 1, 30)]);
+    let end_time_ms = world.ledger.time_ms + ANCHOR_LIFETIME_MS / 2;
+    world.run_until(|world| world.ledger.time_ms > end_time_ms);
+    set_restriction(&mut world, Restriction::Unrestricted);
+    assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 30)]), [Ok(30)]);
 }
 
 /// No record tells the old copy which nullifiers banks have seen.

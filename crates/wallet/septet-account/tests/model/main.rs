@@ -6,6 +6,7 @@ mod delays;
 mod executor;
 mod ids;
 mod ledger;
+mod lifetime;
 mod random;
 mod receiving;
 mod scenarios;

@@ -311,7 +311,8 @@ impl World {
         let [is_killed_before_save, is_killed_after_save] =
             [(); 2].map(|()| self.rng.random_bool(self.fault_rate / 4.0));
         let wallet = &mut self.wallets[index];
-        let (account, inputs) = (wallet.account.take().unwrap(), std::mem::take(&mut wallet.inputs));
+        let (mut account, inputs) = (wallet.account.take().unwrap(), std::mem::take(&mut wallet.inputs));
+        account.set_ledger_time(self.ledger.time_ms, ANCHOR_LIFETIME_MS);
         let restarts = self.ledger.restarts[account.get_restart_count() as usize..].iter().cloned();
         let inputs = restarts.map(|(restart, _)| Input::ApplyRestart(restart)).chain(inputs).collect();
         let step = account.handle_inputs(inputs, self.ledger.time_ms, entropy, &wallet.disk).unwrap();

@@ -243,6 +243,9 @@ impl Store {
             return Ok(septet_account::Output::default());
         };
         account.set_max_delay(engine.get_max_delay_ms());
+        let checkpoint = engine.network.get_shared().get_checkpoint();
+        let anchor_lifetime_ms = engine.profile.get_genesis().anchor_lifetime_ms;
+        checkpoint.inspect(|checkpoint| account.set_ledger_time(checkpoint.time_ms, anchor_lifetime_ms));
         let lacks_sweep_circuit = engine.network.get_shared().lacks_sweep_circuit();
         account.set_can_sweep(engine.options.settings.can_sweep && !lacks_sweep_circuit);
         let mut all_inputs = self.list_leading_inputs(engine, &account, &mut writes)?;

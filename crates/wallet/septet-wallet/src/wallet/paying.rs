@@ -3,9 +3,9 @@
 use super::{SyncOptions, Wallet};
 use crate::engine::{Draft, Outcome, Store};
 use crate::{Result, Status, WalletError};
-use septet_account::{Failure, Input, Instruction, PaymentGroup, PaymentId, RowCheck, SentPayment, Terms};
+use septet_account::{Account, Failure, Input, Instruction, PaymentGroup, PaymentId, RowCheck, SentPayment, Terms};
 use septet_ledger::{RuleVersion, view::CommittedOperation};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 
@@ -49,6 +49,8 @@ impl From<WalletError> for BatchError {
 pub struct BatchReport {
     /// The payment of each row that is known to be paid.
     pub rows: Vec<Option<Paid>>,
+    /// Whether the wallet has compared the rows with the ledger. Otherwise any further row may have been paid earlier.
+    pub is_checked: bool,
     /// The first failure, unless every row is paid.
     pub error: Option<BatchError>,
 }
@@ -131,56 +133,95 @@ impl Wallet {
     }
 
     /// Does all that can still fail without leaving `instruction` pending: it reads the ledger's context, and the
-    /// mailboxes if the known funds are short.
-    async fn prepare_payment(&self, instruction: &Instruction) -> Result<()> {
+    /// mailboxes if the known funds are short. `id` is that under which it may be paid. Returns whether it has synced.
+    async fn prepare_payment(&self, instruction: &Instruction, id: PaymentId) -> Result<bool> {
         self.engine.preload_proving_key();
-        let (status, id) = (self.get_status(), instruction.id);
+        let status = self.get_status();
         let find_id = move |store: &Store| Ok((store.find_pending_terms(id), store.find_payment(id)?.is_some()));
         let (pending_terms, is_paid) = self.engine.read_store(find_id).await?;
-        let is_pending = pending_terms.is_some();
-        let is_short = status.available < instruction.amount.into() && !is_pending && !is_paid;
-        let prepare = async {
-            if is_short || !status.is_registered || status.is_restoring {
-                self.update_balance(SyncOptions::default()).await?;
-            }
-            // This also shows any restart, which may have lost an earlier payment of the id.
-            self.read_context().await?;
-            // The id conflicts with other terms only if their payment commits.
-            if pending_terms.is_some_and(|terms| terms != instruction.to_terms()) {
-                self.wait_for_pending_payments().await?;
-            }
-            if !is_paid && self.get_shared_network().get_circuit(false).is_none() {
-                self.get_shared_network().fetch_circuit(false).await?;
-            }
-            Ok(())
-        };
-        prepare.await.map_err(|error: WalletError| if is_pending { error.into_pending() } else { error })
+        let is_short = status.available < instruction.amount.into() && pending_terms.is_none() && !is_paid;
+        let needs_sync = is_short || !status.is_registered || status.is_restoring;
+        if needs_sync {
+            self.update_balance(SyncOptions::default()).await?;
+        }
+        // This also shows any restart, which may have lost an earlier payment of the id.
+        self.read_context().await?;
+        // The id conflicts with other terms only if their payment commits.
+        if pending_terms.is_some_and(|terms| terms != instruction.to_terms()) {
+            self.wait_for_pending_payments().await?;
+        }
+        if !is_paid && self.get_shared_network().get_circuit(false).is_none() {
+            self.get_shared_network().fetch_circuit(false).await?;
+        }
+        Ok(needs_sync)
     }
 
-    async fn pay_once(&self, instruction: Instruction, to_input: fn(Instruction) -> Input) -> Result<Paid> {
+    /// Converts the `error` that has kept a command from its result, so that it does not deny the payment of `id`.
+    async fn describe_interruption(&self, error: WalletError, id: PaymentId, terms: Terms) -> WalletError {
+        let find_id = move |store: &Store| Ok((store.find_pending_terms(id).is_some(), store.find_payment(id)?));
+        match self.engine.read_store(find_id).await {
+            Ok((_, Some(SentPayment { reference, terms: paid_terms, .. }))) if paid_terms == terms => {
+                WalletError::Pending(match error {
+                    WalletError::Frozen | WalletError::FrozenWhilePending => format!(
+                        "it has committed as {reference}, but a frozen account cannot record its new id; repeat the \
+                         command with the same request after the freeze"
+                    ),
+                    WalletError::Pending(cause) => format!("it has committed as {reference}: {cause}"),
+                    error => format!("it has committed as {reference}: {error}"),
+                })
+            }
+            Ok((false, _)) => error,
+            _ if error.is_pending() => error,
+            _ => error.into_pending(),
+        }
+    }
+
+    /// Queues `instruction` until it has a result that is its own. `id` is as in [`Self::prepare_payment`].
+    async fn run_instruction(&self, instruction: &Instruction, id: PaymentId, is_unnamed: bool) -> Result<Outcome> {
         // This future has about 20 kB, which a caller that joins several payments would copy on its stack.
-        Box::pin(self.prepare_payment(&instruction)).await?;
+        let mut has_synced = Box::pin(self.prepare_payment(instruction, id)).await?;
         loop {
             let failure_count = self.engine.get_failure_count();
-            let mut outcomes = self.queue_payments(vec![instruction.id], to_input(instruction.clone())).await?;
+            let input =
+                if is_unnamed { Input::PayUnnamed(instruction.clone()) } else { Input::Pay(vec![instruction.clone()]) };
+            let mut outcomes = self.queue_payments(vec![instruction.id], input).await?;
             match self.receive_outcome(&mut outcomes, failure_count).await?.1 {
-                Outcome::Paid(paid) => {
-                    Box::pin(self.store_frozen_aliases()).await;
-                    return Ok(*paid);
-                }
                 // That was the end of an earlier command's attempt, and this command asks for the payment again.
                 Outcome::Failed(Failure::AnchorExpired | Failure::Lost) => {}
-                Outcome::Failed(failure) => return Err(self.describe_failure(failure, instruction.amount.into())),
-                Outcome::Refused(error) => return Err(error),
+                // A hold or another copy has lowered the known funds, and unread mail can raise them.
+                Outcome::Failed(Failure::InsufficientFunds) if !has_synced => {
+                    Box::pin(self.update_balance(SyncOptions::default())).await?;
+                    has_synced = true;
+                }
+                outcome => return Ok(outcome),
+            }
+        }
+    }
+
+    async fn pay_once(&self, instruction: Instruction, is_unnamed: bool) -> Result<Paid> {
+        let mut id = instruction.id;
+        if is_unnamed {
+            let instruction = instruction.clone();
+            let resolve_id = move |account: &Account| account.resolve_unnamed_id(&instruction);
+            id = self.engine.read_store(|store| Ok(store.account.as_ref().map(resolve_id))).await?.unwrap_or(id);
+        }
+        match self.run_instruction(&instruction, id, is_unnamed).await {
+            Ok(Outcome::Paid(paid)) => Ok(*paid),
+            Ok(Outcome::Failed(failure)) => Err(self.describe_failure(failure, instruction.amount.into())),
+            Ok(Outcome::Refused(error)) => Err(error),
+            Err(error) => {
+                Box::pin(self.store_frozen_aliases()).await;
+                Err(self.describe_interruption(error, id, instruction.to_terms()).await)
             }
         }
     }
 
     /// Pays `instruction`, unless its id is already paid, and returns the committed payment in both cases.
     ///
-    /// After an error that [`WalletError::is_pending`], the wallet goes on trying while it is open, and in later syncs.
+    /// After an error that [`WalletError::is_pending`], the wallet goes on trying while it is open, and in later syncs,
+    /// until the ledger's anchor lifetime has passed since the last call.
     pub async fn pay(&self, instruction: Instruction) -> Result<Paid> {
-        self.pay_once(instruction, |instruction| Input::Pay(vec![instruction])).await
+        self.pay_once(instruction, false).await
     }
 
     /// Like [`Self::pay`], for an `instruction` with a random id, which the caller cannot repeat after an interruption.
@@ -188,10 +229,10 @@ impl Wallet {
     /// Until [`Self::acknowledge_payment`], an equal instruction pays nothing more. From a day after the commit it fails
     /// with [`WalletError::UnacknowledgedPayment`] instead.
     pub async fn pay_unnamed(&self, instruction: Instruction) -> Result<Paid> {
-        self.pay_once(instruction, Input::PayUnnamed).await
+        self.pay_once(instruction, true).await
     }
 
-    /// Records that the user has seen the [`SentPayment`] with `id`, so that an equal instruction is a new payment.
+    /// Records that the user has seen the payment with `id` or its failure, so that an equal instruction is a new payment.
     pub async fn acknowledge_payment(&self, id: PaymentId) -> Result<()> {
         self.apply_input(Input::Acknowledge(id)).await
     }
@@ -206,10 +247,10 @@ impl Wallet {
     ///
     /// `is_confirmed` says that no row repeats a payment of version 0.1.0, which did not record its batch.
     pub async fn pay_batch(&self, batch_name: &str, instructions: Vec<Instruction>, is_confirmed: bool) -> BatchReport {
-        let mut rows = vec![None; instructions.len()];
-        let error = self.pay_rows(batch_name.to_owned(), instructions, is_confirmed, &mut rows).await.err();
+        let mut report = BatchReport { rows: vec![None; instructions.len()], is_checked: false, error: None };
+        report.error = self.pay_rows(batch_name.to_owned(), instructions, is_confirmed, &mut report).await.err();
         Box::pin(self.store_frozen_aliases()).await;
-        BatchReport { rows, error }
+        report
     }
 
     /// Gives each row the id under which the batch has paid it, or an unused one.
@@ -242,7 +283,7 @@ impl Wallet {
         batch_name: String,
         instructions: Vec<Instruction>,
         is_confirmed: bool,
-        rows: &mut [Option<Paid>],
+        BatchReport { rows, is_checked, .. }: &mut BatchReport,
     ) -> Result<(), BatchError> {
         self.engine.preload_proving_key();
         // The ids depend on all earlier payments, including those of other copies and of the first circuit.
@@ -252,7 +293,11 @@ impl Wallet {
             self.get_shared_network().fetch_circuit(false).await?;
             self.wait_for_pending_payments().await
         };
-        prepare.await.map_err(|error| if had_pending_payments { error.into_pending() } else { error })?;
+        if let Err(error) = prepare.await {
+            self.find_named_rows(batch_name, instructions, rows).await.ok();
+            let is_started = had_pending_payments || rows.iter().any(Option::is_some);
+            return Err(if is_started { error.into_pending() } else { error }.into());
+        }
         let instructions = self.assign_row_ids(batch_name, instructions, is_confirmed).await?;
 
         let ids: Vec<_> = instructions.iter().map(|instruction| instruction.id).collect();
@@ -260,6 +305,7 @@ impl Wallet {
         let failure_count = self.engine.get_failure_count();
         let mut outcomes = self.queue_payments(ids, Input::PayBatch(instructions.clone())).await?;
         let (mut first_failure, mut failed_amount) = (None, 0);
+        *is_checked = true;
         for ended_count in 0..indexes.len() {
             self.engine.report_progress("Paying", ended_count as u64, indexes.len() as u64);
             let (id, outcome) = self.receive_outcome(&mut outcomes, failure_count).await?;
@@ -281,6 +327,31 @@ impl Wallet {
         Err(BatchError { row_index, error: self.describe_failure(failure, failed_amount) })
     }
 
+    /// Fills `rows` with the payments that the records have under the batch's own ids, without the network.
+    async fn find_named_rows(
+        &self,
+        batch_name: String,
+        mut instructions: Vec<Instruction>,
+        rows: &mut [Option<Paid>],
+    ) -> Result<()> {
+        let find_payments = move |store: &Store| {
+            let Some(account) = &store.account else { return Ok(Vec::new()) };
+            if account.assign_row_ids(&store.records, &batch_name, &mut instructions, RowCheck::None).is_err() {
+                return Ok(Vec::new());
+            }
+            // A row whose request was paid under no id of the batch would be paid again with a reissued request.
+            let find_row = |row: &Instruction| {
+                let name = PaymentId::from_keys([0; 8], row.id.get_caller_key());
+                Ok(store.find_payment(name)?.filter(|payment| payment.terms == row.to_terms()))
+            };
+            instructions.iter().map(find_row).collect::<Result<Vec<_>>>()
+        };
+        for (row, payment) in rows.iter_mut().zip(self.engine.read_store(find_payments).await?) {
+            *row = payment.map(|payment| Paid::new(payment, None));
+        }
+        Ok(())
+    }
+
     async fn find_paid_rows(&self, instructions: Vec<Instruction>, rows: &mut [Option<Paid>]) -> Result<()> {
         let find_payments = move |store: &Store| {
             // A changed row has the id of a payment with other terms.
@@ -297,6 +368,24 @@ impl Wallet {
     /// Returns the committed payment whose request or name is that of `id`, as far as this copy knows.
     pub async fn find_payment(&self, id: PaymentId) -> Result<Option<SentPayment>> {
         self.engine.read_store(move |store| store.find_payment(id)).await
+    }
+
+    /// Calls [`Self::record_marker`] for the new ones among `ids`, and waits through any failures of the network until the
+    /// ledger has at least one of `ids`. Returns for each whether it has.
+    pub async fn commit_markers(&self, ids: Vec<PaymentId>) -> Result<Vec<bool>> {
+        let new_ids = ids.iter().zip(self.find_markers(ids.clone()).await?).filter(|&(_, is_known)| !is_known);
+        futures::future::try_join_all(new_ids.map(|(&id, _)| self.record_marker(id))).await?;
+        let mut activity = self.engine.activity.subscribe();
+        loop {
+            let list_aliases = |store: &Store| Ok(store.account.as_ref().map(Account::list_unrecorded_aliases));
+            let aliases = self.engine.read_store(list_aliases).await?.expect("a marker needs the core");
+            let keys: BTreeSet<_> = aliases.into_iter().map(PaymentId::get_caller_key).collect();
+            let flags: Vec<_> = ids.iter().map(|id| !keys.contains(&id.get_caller_key())).collect();
+            if flags.contains(&true) {
+                return Ok(flags);
+            }
+            activity.changed().await.expect("the engine has the sender");
+        }
     }
 
     /// Returns the committed payments of `group`, as far as this copy knows.

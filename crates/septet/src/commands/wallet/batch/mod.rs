@@ -52,17 +52,23 @@ pub(super) async fn pay_file(
     let Payroll { instructions, locations, skipped_rows, .. } = payroll;
 
     let progress = context.show_progress(wallet, "Paying");
-    let BatchReport { rows, error } = wallet.pay_batch(batch_name, instructions, confirms_new_payments).await;
+    let BatchReport { rows, is_checked, error } =
+        wallet.pay_batch(batch_name, instructions, confirms_new_payments).await;
     drop(progress);
     let payments: Vec<_> = rows.iter().flatten().collect();
     let new_payments: Vec<_> = payments.iter().copied().filter(|paid| !paid.was_already_paid).collect();
-    let summary = format!("{} of {} rows are paid", payments.len(), rows.len());
+    let summary = match payments.len() {
+        paid_count if is_checked => format!("{paid_count} of {} rows are paid", rows.len()),
+        0 => "this command has started no row".to_owned(),
+        paid_count => format!("at least {paid_count} of {} rows are paid", rows.len()),
+    };
     if let Some(error) = error {
         // The repeated command writes any receipt that fails here.
         // Those of earlier payments need the banks, which a pending payment has not reached.
         let selected = if error.error.is_pending() { &new_payments } else { &payments };
         receipt::write_receipts(context, wallet, receipt_directory, selected).await.ok();
-        pay::finish_payments(context, wallet, new_payments.len() < payments.len()).await.ok();
+        pay::finish_payments(context, wallet, is_checked && new_payments.len() < payments.len()).await;
+        wallet.close().ok();
         // `id_conflict` already says that an earlier run has paid.
         let is_partly_paid = !new_payments.is_empty() || !payments.is_empty() && error.error != WalletError::IdConflict;
         return Err(describe_error(error, &locations, summary, is_partly_paid));
@@ -92,5 +98,6 @@ pub(super) async fn pay_file(
     context.output.print(&value, text)?;
     let entries: Vec<_> = payments.iter().map(|paid| HistoryEntry::Sent(paid.payment.clone())).collect();
     wallet.mark_entries_reported(&entries).await?;
-    pay::finish_payments(context, wallet, new_payments.len() < payments.len()).await
+    pay::finish_payments(context, wallet, new_payments.len() < payments.len()).await;
+    Ok(wallet.close()?)
 }
