@@ -111,6 +111,8 @@ def page(consoles: Consoles) -> Iterator[Page]:
 def test_checkout_page_shows_a_payment_live(shop: Shop, page: Page) -> None:
     with shop.run_server():
         request = shop.send_call("PUT", "requests/internal-name", {"minor_units": 1250, "memo": MARKUP_MEMO})
+        # Safari 15 lacks this function.
+        page.add_init_script("delete AbortSignal.timeout")
         page.goto(f"https://{shop.address}{request['checkout_path']}")
         check_page(page, "checkout-open", "Waiting for your payment")
         expect(page.get_by_role("main")).to_contain_text("12.50")

@@ -20,7 +20,8 @@ use crate::{DATABASE_FILE_NAME, TOKEN_FILE_NAME, WEBHOOK_SECRET_FILE_NAME, datab
 /// They are read after the wallet's records, so that the network file has every committee that those have used.
 const FILE_NAMES: [&str; 4] = ["network.json", "connection.json", TOKEN_FILE_NAME, SEED_FILE_NAME];
 const MIN_INTERVAL: Duration = Duration::from_secs(5);
-/// The interval is at least this multiple of the duration of the last update, which grows with the database.
+const MAX_INTERVAL: Duration = Duration::from_mins(5);
+/// The interval is this multiple of the duration of an update, which grows with the database.
 const INTERVAL_FACTOR: u32 = 10;
 
 /// Writes a copy of the wallet's records to a new file.
@@ -69,6 +70,11 @@ fn count_missing_rows(previous: &Connection, current: &Connection, table: &str, 
         missing_count += u64::from(!lookup.exists(key?)?);
     }
     Ok(missing_count)
+}
+
+/// Returns the pause after two updates with `durations`. The faster one counts, since the disk may have stalled once.
+fn compute_interval(durations: [Duration; 2]) -> Duration {
+    (durations[0].min(durations[1]) * INTERVAL_FACTOR).clamp(MIN_INTERVAL, MAX_INTERVAL)
 }
 
 impl Backup {
@@ -139,6 +145,12 @@ impl Backup {
             "it has {request_count} requests and {transfer_count} transfers that the shop lacks; restore the shop from \
              it, or select another directory"
         );
+        let revision_count = count_missing_rows(&previous_connection, &self.connection, "revisions", "number, nonce")?;
+        ensure!(
+            revision_count == 0,
+            "it has {revision_count} cancellations, repeated transfers or changes of tokens that the shop lacks; \
+             restore the shop from it, or select another directory"
+        );
         septet_database::close_database(previous_connection)
     }
 
@@ -193,13 +205,13 @@ impl Backup {
     ///
     /// A failure is logged and retried, so that the loss of the backup's disk stops no sale.
     pub fn run(mut self, stop_receiver: &Receiver<()>) -> Result<()> {
-        let mut interval = MIN_INTERVAL;
-        while stop_receiver.recv_timeout(interval) == Err(RecvTimeoutError::Timeout) {
+        let mut durations = [Duration::ZERO; 2];
+        while stop_receiver.recv_timeout(compute_interval(durations)) == Err(RecvTimeoutError::Timeout) {
             let start = Instant::now();
             if let Err(error) = self.update_files() {
                 tracing::error!(directory = %self.directory.display(), "cannot update the backup: {error:#}");
             }
-            interval = MIN_INTERVAL.max(start.elapsed() * INTERVAL_FACTOR);
+            durations = [durations[1], start.elapsed()];
         }
         self.update_files().with_context(|| format!("cannot update the backup in {}", self.directory.display()))
     }

@@ -8,12 +8,16 @@ use tokio::sync::{SetOnce, mpsc, oneshot};
 
 use crate::{
     error::{ApiError, ErrorCode, Result},
-    records::transfers::add_missing_keys,
+    records::{requests::add_earlier_public_tags, transfers::add_missing_keys},
 };
 
 /// Element `n` converts schema version `n` to the next.
-pub(crate) const MIGRATIONS: [&str; 3] =
-    [include_str!("schema.sql"), include_str!("schema_2.sql"), include_str!("schema_3.sql")];
+pub(crate) const MIGRATIONS: [&str; 4] = [
+    include_str!("schema.sql"),
+    include_str!("schema_2.sql"),
+    include_str!("schema_3.sql"),
+    include_str!("schema_4.sql"),
+];
 const SCHEMA_VERSION: u32 = MIGRATIONS.len() as u32;
 const MAX_QUEUED_OPERATIONS: usize = 1024;
 /// It exceeds the number of the shop's statements.
@@ -51,6 +55,7 @@ fn open_migrated_connection(path: &Path, key: &[u8; 32]) -> anyhow::Result<Conne
         let transaction = connection.transaction()?;
         transaction.execute_batch(&MIGRATIONS[version as usize..].concat())?;
         add_missing_keys(&transaction)?;
+        add_earlier_public_tags(&transaction)?;
         transaction.commit()?;
         connection.pragma_update(None, "foreign_keys", true)?;
     }

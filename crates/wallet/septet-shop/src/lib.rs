@@ -7,6 +7,7 @@
 //! - `feed` copies the wallet's events to the database.
 //! - `search` finds at the banks what the mailboxes have not delivered, and puts the payments in ledger order.
 //! - `payer` pays the refunds and withdrawals.
+//! - `failures` keeps failed ones failed in every copy of the shop.
 //! - `revocations` keeps revoked tokens revoked in every copy of the shop.
 //! - `webhooks` delivers the queued events.
 
@@ -15,6 +16,7 @@ mod backup;
 mod clock;
 mod database;
 mod error;
+mod failures;
 mod feed;
 mod model;
 mod payer;
@@ -118,6 +120,7 @@ impl ShopServer {
             if endpoint.is_some() {
                 shop.database.run_operation(enable_events).await?;
             }
+            shop.webhooks.hold_failures();
             prepare_shop(&shop).await?;
             let mut tasks = JoinSet::new();
             if let Some(endpoint) = endpoint {
@@ -127,6 +130,7 @@ impl ShopServer {
             tasks.spawn(feed::follow_feed(shop.clone()));
             tasks.spawn(search::search_periodically(shop.clone()));
             tasks.spawn(payer::pay_transfers(shop.clone()));
+            tasks.spawn(failures::record_failures(shop.clone()));
             tasks.spawn(revocations::exchange_revocations(shop.clone()));
             tokio::select! {
                 Some(result) = tasks.join_next() => anyhow::Ok(result??),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use serde::{Deserialize, Serialize, Serializer};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use utoipa::ToSchema;
 use zeroize::Zeroizing;
 
@@ -17,16 +17,26 @@ pub struct NewRequest {
     #[schema(minimum = 1)]
     pub minor_units: u64,
     /// Up to 64 bytes of text, which the payer sees and no bank does.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_or_default")]
+    #[schema(nullable)]
     pub memo: String,
     /// How long the request can be paid.
-    #[serde(default = "get_default_lifetime")]
-    #[schema(minimum = 1, maximum = 2592000, default = 900)]
+    #[serde(default = "get_default_lifetime", deserialize_with = "deserialize_lifetime")]
+    #[schema(nullable, minimum = 1, maximum = 2592000, default = 900)]
     pub expires_in_seconds: u64,
 }
 
 fn get_default_lifetime() -> u64 {
     900
+}
+
+/// Many JSON libraries write `null` for a field without a value.
+fn deserialize_or_default<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(source: D) -> Result<T, D::Error> {
+    Option::deserialize(source).map(Option::unwrap_or_default)
+}
+
+fn deserialize_lifetime<'de, D: Deserializer<'de>>(source: D) -> Result<u64, D::Error> {
+    Option::deserialize(source).map(|seconds| seconds.unwrap_or_else(get_default_lifetime))
 }
 
 /// `paid` is final, and means that the payments add up to the amount or more. An `underpaid` or `expired` request can
@@ -101,7 +111,8 @@ pub struct NewRefund {
     #[schema(minimum = 1)]
     pub minor_units: u64,
     /// Answers `possible_duplicate`: the payments that it names are no refunds of this sale.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_or_default")]
+    #[schema(nullable)]
     pub confirm_new: bool,
 }
 
@@ -161,6 +172,9 @@ pub struct Transfer {
     /// The hashes of the token that has started it and of the main token, until the shop has checked both.
     #[serde(skip)]
     pub token_hashes: Option<[u8; 64]>,
+    /// Distinguishes the call that has started it from earlier ones with its id.
+    #[serde(skip)]
+    pub nonce: i64,
 }
 
 /// The state of the wallet.
@@ -288,4 +302,18 @@ pub struct Event {
     pub timestamp: String,
     #[serde(flatten)]
     pub data: EventData,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_null_as_the_default_of_an_optional_field() {
+        let request: NewRequest =
+            serde_json::from_str(r#"{"minor_units": 1, "memo": null, "expires_in_seconds": null}"#).unwrap();
+        assert_eq!((request.memo.as_str(), request.expires_in_seconds), ("", 900));
+        let refund = r#"{"request_id": "1", "payee": "", "minor_units": 1, "confirm_new": null}"#;
+        assert!(!serde_json::from_str::<NewRefund>(refund).unwrap().confirm_new);
+    }
 }

@@ -10,11 +10,11 @@ use tokio::{task::JoinSet, time::sleep};
 
 use crate::{
     error::{ApiError, ErrorCode},
-    model::{Failure, Transfer, TransferStatus},
+    model::{Failure, Transfer},
     records::{
         refunds::{check_refund, list_paid_refunds},
         transfers::{
-            TransferKind, confirm_token, fail_transfer, find_transfer, list_pending_transfers, settle_transfer,
+            TransferKind, confirm_token, fail_transfer, find_pending_transfer, list_pending_transfers, settle_transfer,
         },
     },
     state::Shop,
@@ -41,10 +41,15 @@ impl Shop {
         self.wallet.cancel_payments(transfers.filter(is_outdated).map(|row| row.derive_payment_id()).collect()).await
     }
 
+    fn announce_failure(&self, transfer: &Transfer) {
+        self.announce_transfer(&transfer.id);
+        self.failure_signal.notify_one();
+    }
+
     async fn store_failure(self: &Arc<Self>, transfer: &Transfer, failure: Failure) -> Result<()> {
         let (shop, transfer) = (self.clone(), transfer.clone());
         let store = move |connection: &Connection| {
-            shop.announce_transfer(&transfer.id);
+            shop.announce_failure(&transfer);
             fail_transfer(connection, &transfer, &failure)
         };
         Ok(self.database.run_operation(store).await?)
@@ -84,7 +89,7 @@ impl Shop {
                     return Ok(Some((list_paid_refunds(connection, &sale.id)?, sale)));
                 }
             };
-            shop.announce_transfer(&refund.id);
+            shop.announce_failure(&refund);
             fail_transfer(connection, &refund, &Failure::new(code, message)).map(|()| None)
         };
         let Some((mut paid_refunds, sale)) = self.database.run_operation(check).await? else { return Ok(None) };
@@ -98,6 +103,10 @@ impl Shop {
 
     /// Returns the instruction of `transfer`, or fails the transfer if it must not be paid.
     async fn create_instruction(self: &Arc<Self>, transfer: &Transfer) -> Result<Option<Instruction>> {
+        if self.wallet.find_markers(vec![transfer.derive_failure_marker()]).await? == [true] {
+            let failure = Failure::new("failed", "another copy of the shop has reported this transfer as failed");
+            return self.store_failure(transfer, failure).await.map(|()| None);
+        }
         let (id, amount) = (transfer.derive_payment_id(), Amount(transfer.minor_units));
         if transfer.get_kind() == TransferKind::Withdrawal {
             let Some(beneficiary) = self.beneficiary.clone().filter(|_| self.has_beneficiary(transfer)) else {
@@ -117,7 +126,7 @@ impl Shop {
     }
 
     /// Returns whether the token of `transfer` was valid. An old copy accepts a revoked one until it has read the ledger.
-    async fn check_token(&self, transfer: &Transfer) -> Result<bool> {
+    pub async fn check_token(&self, transfer: &Transfer) -> Result<bool> {
         let Some(hashes) = transfer.token_hashes else { return Ok(true) };
         if !self.select_revoked_tokens(hashes.as_chunks().0.iter().copied().map(TokenHash).collect()).await?.is_empty()
         {
@@ -142,7 +151,12 @@ impl Shop {
         } else if transfer.is_lost {
             let message = "a restart of the ledger has lost the payment";
             return self.store_failure(transfer, Failure::new(WalletError::LostBlocks.get_code(), message)).await;
-        } else if !self.check_token(transfer).await? {
+        }
+        // The token may have been confirmed, and then revoked, during the waits.
+        let Some(transfer) = &self.find_pending_transfer(transfer.get_kind(), transfer.id.clone()).await? else {
+            return Ok(());
+        };
+        if !self.check_token(transfer).await? {
             let failure = Failure::new("revoked_token", "the token that started the transfer is revoked");
             return self.store_failure(transfer, failure).await;
         }
@@ -158,17 +172,24 @@ impl Shop {
                 // The next check of the sale counts the other copy's refund.
                 Some(WalletFailure::GroupLimit) => {}
                 Some(WalletFailure::Frozen) => self.wait_for_wallet(|status| !status.is_frozen).await,
+                // The wallet's message has the balance, which a token without the scope `read` must not learn.
+                Some(failure @ WalletFailure::InsufficientFunds) => {
+                    return self.store_failure(transfer, Failure::new("insufficient_funds", failure)).await;
+                }
                 Some(failure) => return Err(self.wallet.describe_failure(failure, transfer.minor_units.into())),
             }
             sleep(RETRY_DELAY).await;
         }
     }
 
+    async fn find_pending_transfer(&self, kind: TransferKind, id: String) -> Result<Option<Transfer>> {
+        Ok(self.database.run_operation(move |connection| find_pending_transfer(connection, kind, &id)).await?)
+    }
+
     /// Returns when the transfer `id` has ended.
     async fn pay_transfer(self: &Arc<Self>, kind: TransferKind, id: String) -> Result<()> {
         // The list that named the transfer may precede the end of its last task.
-        let transfer = self.database.run_operation(move |connection| find_transfer(connection, kind, &id)).await?;
-        let Some(transfer) = transfer.filter(|row| row.status == TransferStatus::Pending) else { return Ok(()) };
+        let Some(transfer) = self.find_pending_transfer(kind, id).await? else { return Ok(()) };
         match self.attempt_transfer(&transfer).await {
             Err(error) if !matches!(error, WalletError::Storage(_)) => {
                 if self.settle_if_paid(&transfer).await? {

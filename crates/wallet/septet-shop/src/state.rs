@@ -11,7 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use septet_ledger::Beneficiary;
 use septet_wallet::{FeedCursor, Wallet, WalletError};
-use tokio::sync::{Notify, Semaphore, SetOnce};
+use tokio::sync::{Notify, Semaphore, SetOnce, watch};
 
 use crate::{
     clock::LocalTime, database::Database, model::Status, token::TokenHash, topics::Topics, webhooks::WebhookState,
@@ -33,6 +33,10 @@ pub struct Shop {
     pub main_token_revocation: SetOnce<()>,
     /// Tells that a token may have been revoked.
     pub revocation_signal: Notify,
+    /// Changes when the ledger has further revocations.
+    pub revocation_commits: watch::Sender<()>,
+    /// Tells that a transfer may have failed.
+    pub failure_signal: Notify,
     pub topics: Topics,
     /// A checkout page waits for a change only with a permit.
     pub checkout_permits: Semaphore,
@@ -70,6 +74,8 @@ impl Shop {
             main_token_hash,
             main_token_revocation: SetOnce::new(),
             revocation_signal: Notify::new(),
+            revocation_commits: watch::Sender::new(()),
+            failure_signal: Notify::new(),
             checkout_permits: Semaphore::new(max_long_poll_count / LONG_POLLS_PER_CHECKOUT),
             webhooks: Arc::default(),
             payer_signal: Notify::new(),

@@ -291,3 +291,29 @@ async fn refunds_a_sale_once_from_two_copies() {
     assert_eq!(refund["error"]["code"], "excess_refund", "{refund}");
     assert_eq!(shop.get_object("requests/sale").await["refunded_minor_units"], 1_000);
 }
+
+/// The copy has the withdrawal as pending, and the money that it had lacked has arrived since.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn pays_no_failed_transfer_from_an_old_copy() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 123).await;
+    let terms = json!({ "minor_units": 300 });
+    merchant.gateways.set_policy(|_| Behavior::Reject(septet_api::ErrorCode::Unavailable));
+    let shop = Shop::start(&merchant).await;
+    assert_eq!(shop.put_object("withdrawals/1", &terms).await["status"], "pending");
+    shop.kill_process().await;
+    let backup = merchant.create_backup();
+    merchant.gateways.set_policy(|_| Behavior::Forward);
+    let shop = Shop::start(&merchant).await;
+    let error = shop.run_transfer("withdrawals/1", &terms).await["error"].take();
+    shop.kill_process().await;
+
+    network.make_deposit(merchant.get_address().account_id, 1_000).await;
+    network.wait_for_anchor().await;
+    merchant.restore_backup(&backup);
+    let shop = Shop::start(&merchant).await;
+    assert_eq!(shop.wait_for_status("withdrawals/1").await["status"], "failed");
+    assert_eq!(shop.run_transfer("withdrawals/1", &terms).await["status"], "paid");
+    // A token without the scope `read` gets this message.
+    assert!(error["code"] == "insufficient_funds" && !get_text(&error["message"]).contains("1.23"), "{error}");
+}

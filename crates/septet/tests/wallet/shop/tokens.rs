@@ -81,3 +81,49 @@ async fn keeps_tokens_revoked_in_an_old_copy() {
     let shop = Shop::start(&merchant).await;
     assert_eq!(shop.run_transfer("withdrawals/new", &json!({ "minor_units": 100 })).await["status"], "paid");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn confirms_a_deletion_only_when_the_ledger_has_it() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 1_000).await;
+    let shop = Shop::start(&merchant).await;
+    let token = shop.create_token("stolen").await;
+    shop.kill_process().await;
+    let backup = merchant.create_backup();
+    merchant.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Unavailable));
+    let shop = Shop::start(&merchant).await;
+    assert_eq!(shop.start_withdrawal("accepted", &token).await["status"], "pending");
+    let delete_token = async || shop.send_call(shop.create_call(Method::DELETE, "tokens/stolen")).await;
+    assert_eq!(delete_token().await["code"], "unavailable");
+    assert!(!shop.is_accepted(&token).await);
+    merchant.gateways.set_policy(|_| Behavior::Forward);
+    wait_until("the deletion is confirmed", async || delete_token().await["code"] != "unavailable").await;
+    // The token was valid when it started this withdrawal.
+    assert_eq!(shop.wait_for_status("withdrawals/accepted").await["status"], "paid");
+    shop.kill_process().await;
+
+    merchant.restore_backup(&backup);
+    merchant.gateways.fail_hosts();
+    let shop = Shop::start(&merchant).await;
+    wait_until("the token is refused", async || !shop.is_accepted(&token).await).await;
+}
+
+/// Without the ledger, the copy cannot be told from a shop that has crashed, and that one must sell.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the old copy accepts the deleted token")]
+async fn known_issue_old_copy_refuses_a_deleted_token_without_the_banks() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 0).await;
+    let shop = Shop::start(&merchant).await;
+    let token = shop.create_token("stolen").await;
+    shop.kill_process().await;
+    let backup = merchant.create_backup();
+    let shop = Shop::start(&merchant).await;
+    let delete_token = async || shop.send_call(shop.create_call(Method::DELETE, "tokens/stolen")).await;
+    wait_until("the deletion is confirmed", async || delete_token().await["code"] != "unavailable").await;
+    shop.kill_process().await;
+    merchant.restore_backup(&backup);
+    merchant.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Unavailable));
+    let shop = Shop::start(&merchant).await;
+    assert!(!shop.is_accepted(&token).await, "the old copy accepts the deleted token");
+}

@@ -1,5 +1,7 @@
 //! Decides which token may make which call, and manages the scoped tokens.
 
+use std::time::Duration;
+
 use axum::{
     Json,
     extract::{MatchedPath, Request, State},
@@ -7,6 +9,7 @@ use axum::{
     middleware::Next,
     response::Response,
 };
+use tokio::time::{Instant, timeout_at};
 
 use super::{
     ShopState,
@@ -18,6 +21,9 @@ use crate::{
     records::tokens,
     token::{TOKEN_FILE_NAME, TokenHash, generate_token},
 };
+
+/// How long a call waits for the ledger to record a revocation.
+const REVOCATION_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Returns the scopes of which each allows a call of `route`. Any other route needs the main token.
 fn list_sufficient_scopes(route: &str, is_read: bool) -> &'static [Scope] {
@@ -98,7 +104,7 @@ pub async fn list_tokens(State(shop): ShopState) -> Result<Json<TokenList>> {
     Ok(Json(TokenList { tokens: shop.database.run_operation(tokens::list_tokens).await? }))
 }
 
-/// Revokes a scoped token. The call needs the main token.
+/// Revokes a scoped token at once, and succeeds when the ledger has that for every copy. The call needs the main token.
 #[utoipa::path(
     delete, path = "/v1/tokens/{id}", params(Id),
     responses((status = 200, description = "Success", body = Token), ApiError)
@@ -109,7 +115,24 @@ pub async fn revoke_token(State(shop): ShopState, Id { id }: Id) -> Result<Json<
         state.revocation_signal.notify_one();
         tokens::revoke_token(connection, &id)
     };
-    shop.database.run_operation(revoke).await.map(Json)
+    let mut commits = shop.revocation_commits.subscribe();
+    let token = shop.database.run_operation(revoke).await?;
+    let deadline = Instant::now() + REVOCATION_TIMEOUT;
+    loop {
+        let id = token.id.clone();
+        let find_revocation = move |connection: &_| tokens::find_unrecorded_revocation(connection, &id);
+        if shop.database.run_operation(find_revocation).await?.is_none() {
+            return Ok(Json(token));
+        }
+        if timeout_at(deadline, commits.changed()).await.is_err() {
+            return Err(ErrorCode::Unavailable.with_message(format_args!(
+                "this server refuses token {:?}, but a restored copy would accept it until the ledger has the \
+                 revocation ({}); repeat the call until it succeeds or answers not_found",
+                token.id,
+                shop.read_status().await?.describe_delay()
+            )));
+        }
+    }
 }
 
 #[cfg(test)]

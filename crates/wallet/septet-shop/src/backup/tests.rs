@@ -91,3 +91,35 @@ fn locks_and_updates_a_later_mounted_older_copy() {
     backup.update_files().unwrap();
     assert_eq!(count_requests(&directory), 1);
 }
+
+#[test]
+fn keeps_a_copy_with_a_newer_cancellation_or_token() {
+    for sql in [
+        "UPDATE requests SET is_cancelled = 1",
+        "INSERT INTO tokens VALUES ('till', x'01', x'02', '[]')",
+        "INSERT INTO revoked_tokens (hash) VALUES (x'01')",
+    ] {
+        let root = TempDir::new().unwrap();
+        let (mut backup, [shop, directory, disk]) = start_backup(&root, 1);
+        let apply_change = |directory: &Path| {
+            let connection = open_connection(&directory.join(DATABASE_FILE_NAME), &KEY).unwrap();
+            connection.execute(sql, []).unwrap();
+        };
+        apply_change(&disk);
+        replace_directory(&directory, &disk);
+        assert_update_fails(&mut backup, "it has 1 cancellations");
+        // An older copy of the shop itself is replaced.
+        fs::remove_dir_all(&directory).unwrap();
+        fs::rename(directory.with_extension("hidden"), &directory).unwrap();
+        apply_change(&shop);
+        backup.update_files().unwrap();
+    }
+}
+
+#[test]
+fn pauses_longer_only_after_repeated_slow_updates() {
+    for (seconds, expected_seconds) in [([0, 0], 5), ([0, 3_600], 5), ([3_600, 0], 5), ([3, 2], 20), ([3_600; 2], 300)]
+    {
+        assert_eq!(compute_interval(seconds.map(Duration::from_secs)).as_secs(), expected_seconds, "{seconds:?}");
+    }
+}

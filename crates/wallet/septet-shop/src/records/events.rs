@@ -19,6 +19,8 @@ const MAX_COUNTED_EVENTS: usize = 10_000;
 /// An event that the receiver has not acknowledged.
 pub struct PendingEvent {
     pub id: String,
+    /// The events with one key are sent one at a time. It names the event's transfer, or else is `id`.
+    pub ordering_key: String,
     pub body: String,
     pub failure_count: u32,
     /// The time of the next attempt, in milliseconds since the start of the delivery task.
@@ -46,11 +48,18 @@ fn insert_event(
     if !is_enabled(connection)? {
         return Ok(());
     }
+    let transfer = match &data {
+        EventData::RequestPaid(_) | EventData::PaymentReceived(_) | EventData::PaymentLost(_) => None,
+        EventData::RefundPaid(transfer)
+        | EventData::RefundFailed(transfer)
+        | EventData::WithdrawalPaid(transfer)
+        | EventData::WithdrawalFailed(transfer) => Some(format_failure_subject(transfer)),
+    };
     let id = format!("msg_{}", hex::encode(&hash_value("septet/shop-event/v1", key).0[..16]));
     let timestamp = jiff::Timestamp::from_millisecond(time_ms.cast_signed()).unwrap_or(jiff::Timestamp::MAX);
     let body = serde_json::to_string(&Event { timestamp: timestamp.to_string(), data }).expect("an event is JSON");
-    let sql = "INSERT OR IGNORE INTO events (id, subject, body) VALUES (?, ?, ?)";
-    connection.prepare_cached(sql)?.execute((id, subject, body))?;
+    let sql = "INSERT OR IGNORE INTO events (id, subject, body, transfer) VALUES (?, ?, ?, ?)";
+    connection.prepare_cached(sql)?.execute((id, subject, body, transfer))?;
     Ok(())
 }
 
@@ -120,12 +129,13 @@ pub fn report_transfer(connection: &Connection, transfer: Transfer, time_ms: u64
 }
 
 /// Returns the `limit` events that are due first. New events precede those that have failed.
-pub fn list_pending_events(connection: &Connection, limit: usize) -> Result<Vec<PendingEvent>> {
-    let sql = "SELECT id, body, failure_count, due_time_ms FROM events ORDER BY due_time_ms, rowid LIMIT ?";
+pub fn list_pending_events(connection: &Connection, limit: usize, omits_failures: bool) -> Result<Vec<PendingEvent>> {
+    let sql = "SELECT id, coalesce(transfer, id), body, failure_count, due_time_ms FROM events
+        WHERE NOT (? AND coalesce(subject = transfer, 0)) ORDER BY due_time_ms, rowid LIMIT ?";
     let mut statement = connection.prepare_cached(sql)?;
-    let events = statement.query_map([limit], |row| {
-        let (id, body, failure_count, due_time_ms) = row.try_into()?;
-        Ok(PendingEvent { id, body, failure_count, due_time_ms })
+    let events = statement.query_map((omits_failures, limit), |row| {
+        let (id, ordering_key, body, failure_count, due_time_ms) = row.try_into()?;
+        Ok(PendingEvent { id, ordering_key, body, failure_count, due_time_ms })
     })?;
     Ok(events.collect::<Result<_, _>>()?)
 }

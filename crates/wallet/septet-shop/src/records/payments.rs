@@ -30,12 +30,13 @@ pub fn insert_payment(
     }
     // A payer of an earlier version does not name the request, so the wallet reports the output's own tag.
     let sql = "SELECT id, uri, received_minor_units, is_recorded IS NOT 0, minor_units
-        FROM requests WHERE tag = ? OR public_tag = ?";
+        FROM requests WHERE tag = ?1 OR public_tag = ?2 OR earlier_public_tag = ?2";
     let tags = (tag.0, tag.remove_authenticator().0);
-    let row: Option<(String, String, u64, bool, u64)> =
-        connection.prepare_cached(sql)?.query_row(tags, |row| row.try_into()).optional()?;
+    let mut rows: Vec<(String, String, u64, bool, u64)> =
+        connection.prepare_cached(sql)?.query_map(tags, |row| row.try_into())?.collect::<Result<_, _>>()?;
+    rows.sort_by_key(|&(_, _, _, has_unique_tag, _)| has_unique_tag);
     // A request of an earlier version can share its tag with another copy's, unless the ledger recorded it first.
-    let row = row.filter(|(_, uri, _, has_unique_tag, _)| {
+    let row = rows.into_iter().find(|(_, uri, _, has_unique_tag, _)| {
         *has_unique_tag && request_fingerprint.is_none()
             || uri
                 .parse()

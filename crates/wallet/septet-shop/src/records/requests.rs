@@ -146,3 +146,13 @@ pub fn list_earlier_requests(connection: &Connection, time_ms: u64) -> Result<Ve
     let to_error = |error| ErrorCode::StorageFailure.with_message(format_args!("a stored request is damaged: {error}"));
     uris.map(|uri| uri?.parse().map_err(to_error)).collect()
 }
+
+/// Computes the public tags of the requests that a version up to 0.3.0 has issued.
+pub fn add_earlier_public_tags(connection: &Connection) -> rusqlite::Result<()> {
+    let mut statement = connection.prepare("SELECT tag FROM requests WHERE public_tag IS NULL")?;
+    let mut update = connection.prepare("UPDATE requests SET earlier_public_tag = ? WHERE tag = ?")?;
+    for tag in statement.query_map([], |row| row.get(0).map(NoteTag))?.collect::<Result<Vec<_>, _>>()? {
+        update.execute((RequestTag::remove_nonce(tag).derive_public_tag().0, tag.0))?;
+    }
+    Ok(())
+}

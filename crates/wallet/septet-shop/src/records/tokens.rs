@@ -44,22 +44,35 @@ pub fn list_token_hashes(connection: &Connection) -> Result<Vec<TokenHash>> {
     Ok(statement.query_map([], |row| row.get(0).map(TokenHash))?.collect::<Result<_, _>>()?)
 }
 
-/// Lists the revoked tokens that the wallet has yet to get.
+/// Lists the revoked tokens whose revocations the ledger lacks.
 pub fn list_unrecorded_revocations(connection: &Connection) -> Result<Vec<TokenHash>> {
     let mut statement = connection.prepare_cached("SELECT hash FROM revoked_tokens")?;
     Ok(statement.query_map([], |row| row.get(0).map(TokenHash))?.collect::<Result<_, _>>()?)
 }
 
-/// Deletes all rows about the token with `hash`, whose revocation the wallet has.
-pub fn forget_token(connection: &Connection, hash: TokenHash) -> Result<()> {
+/// Deletes the token with `hash`, which another copy has revoked.
+pub fn delete_token(connection: &Connection, hash: TokenHash) -> Result<()> {
     connection.execute("DELETE FROM tokens WHERE hash = ?", [hash.0])?;
+    Ok(())
+}
+
+/// Deletes the revocation of the token with `hash`, which the ledger has.
+pub fn forget_revocation(connection: &Connection, hash: TokenHash) -> Result<()> {
     connection.execute("DELETE FROM revoked_tokens WHERE hash = ?", [hash.0])?;
     Ok(())
 }
 
+/// Returns a revoked token with `id` whose revocation the ledger lacks.
+pub fn find_unrecorded_revocation(connection: &Connection, id: &str) -> Result<Option<Token>> {
+    Ok(connection.query_row("SELECT * FROM revoked_tokens WHERE id = ?", [id], read_token).optional()?)
+}
+
+/// Revokes the token `id`. It can be repeated until the ledger has the revocation.
 pub fn revoke_token(connection: &Connection, id: &str) -> Result<Token> {
-    connection.execute("INSERT OR IGNORE INTO revoked_tokens SELECT hash FROM tokens WHERE id = ?", [id])?;
+    connection
+        .execute("INSERT OR IGNORE INTO revoked_tokens SELECT hash, id, scopes FROM tokens WHERE id = ?", [id])?;
     let token = connection.query_one("DELETE FROM tokens WHERE id = ? RETURNING *", [id], read_token).optional()?;
+    let token = token.or(find_unrecorded_revocation(connection, id)?);
     token.ok_or_else(|| ErrorCode::NotFound.with_message(format_args!("there is no token with the id {id:?}")))
 }
 
@@ -69,7 +82,7 @@ pub fn set_main_token(connection: &Connection, hash: TokenHash) -> Result<()> {
     if last_hash == Some(hash.0) {
         return Ok(());
     } else if let Some(last_hash) = last_hash {
-        connection.execute("INSERT OR IGNORE INTO revoked_tokens VALUES (?)", [last_hash])?;
+        connection.execute("INSERT OR IGNORE INTO revoked_tokens (hash) VALUES (?)", [last_hash])?;
     }
     connection.execute("DELETE FROM tokens WHERE issuer_hash != ?", [hash.0])?;
     store_cursor(connection, &LastMainToken(Some(hash.0)))

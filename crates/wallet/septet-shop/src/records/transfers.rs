@@ -55,6 +55,7 @@ impl Transfer {
             is_confirmed: false,
             is_lost: false,
             token_hashes: None,
+            nonce: rand::random(),
         }
     }
 
@@ -64,6 +65,11 @@ impl Transfer {
 
     pub fn derive_payment_id(&self) -> PaymentId {
         self.get_kind().derive_payment_id(&self.id)
+    }
+
+    /// Returns the marker that tells every copy of the shop that the call with this `nonce` has failed.
+    pub fn derive_failure_marker(&self) -> PaymentId {
+        PaymentId::derive(&("shop", "failed-transfer", self.get_kind().get_name(), &self.id, self.nonce))
     }
 }
 
@@ -79,7 +85,8 @@ impl Failure {
 
 fn read_transfer(row: &Row<'_>) -> rusqlite::Result<Transfer> {
     let reference: Option<String> = row.get("reference")?;
-    let error = Option::zip(row.get("error_code")?, row.get("error_message")?);
+    let is_failure_unrecorded: bool = row.get("is_failure_unrecorded")?;
+    let error = Option::zip(row.get("error_code")?, row.get("error_message")?).filter(|_| !is_failure_unrecorded);
     let status = match (&reference, &error) {
         (Some(_), _) => TransferStatus::Paid,
         (None, Some(_)) => TransferStatus::Failed,
@@ -93,6 +100,7 @@ fn read_transfer(row: &Row<'_>) -> rusqlite::Result<Transfer> {
         is_confirmed: row.get("is_confirmed")?,
         is_lost: row.get("is_lost")?,
         token_hashes: row.get("token_hashes")?,
+        nonce: row.get("nonce")?,
         ..Transfer::new(row.get("id")?, row.get("minor_units")?, row.get("payee")?, row.get("request_id")?)
     })
 }
@@ -130,7 +138,7 @@ pub fn find_repeated_transfer(connection: &Connection, transfer: &Transfer) -> R
 
 /// Stores the pending `transfer`, or returns the equal one with its id. It replaces one that has failed.
 pub fn insert_transfer(connection: &Connection, transfer: Transfer) -> Result<Transfer> {
-    let Transfer { id, minor_units, payee, request_id, is_confirmed, token_hashes, .. } = &transfer;
+    let Transfer { id, minor_units, payee, request_id, is_confirmed, token_hashes, nonce, .. } = &transfer;
     let kind = transfer.get_kind();
     if let Some(earlier) = find_repeated_transfer(connection, &transfer)? {
         return Ok(earlier);
@@ -139,19 +147,28 @@ pub fn insert_transfer(connection: &Connection, transfer: Transfer) -> Result<Tr
         check_refund(connection, &transfer)?;
         check_payee(connection, &transfer)?;
     }
-    let mut statement = connection.prepare_cached(&format!("SELECT count(*) FROM transfers WHERE {IS_PENDING}"))?;
-    if statement.query_one([], |row| row.get::<_, usize>(0))? >= MAX_PENDING_TRANSFERS {
+    let sql = format!(
+        "SELECT (SELECT count(*) FROM transfers WHERE {IS_PENDING})
+        + (SELECT count(*) FROM transfers WHERE is_failure_unrecorded)"
+    );
+    if connection.prepare_cached(&sql)?.query_one([], |row| row.get::<_, usize>(0))? >= MAX_PENDING_TRANSFERS {
         return Err(ErrorCode::Unavailable.with_message(format_args!("{MAX_PENDING_TRANSFERS} transfers are pending")));
     }
     let sql = "REPLACE INTO transfers
-        (kind, id, minor_units, payee, request_id, is_confirmed, first_key, second_key, token_hashes)
-        VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)";
+        (kind, id, minor_units, payee, request_id, is_confirmed, first_key, second_key, token_hashes, nonce)
+        VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)";
     let [first_key, second_key] = transfer.derive_payment_id().to_keys();
     let values =
-        (kind.get_name(), id, minor_units, payee, request_id, is_confirmed, first_key, second_key, token_hashes);
+        (kind.get_name(), id, minor_units, payee, request_id, is_confirmed, first_key, second_key, token_hashes, nonce);
     connection.prepare_cached(sql)?.execute(values)?;
     delete_events(connection, &format_failure_subject(&transfer))?;
     Ok(transfer)
+}
+
+/// Returns the pending transfer `id`, unless it has failed and only waits for the marker of that.
+pub fn find_pending_transfer(connection: &Connection, kind: TransferKind, id: &str) -> Result<Option<Transfer>> {
+    let sql = format!("SELECT * FROM transfers WHERE kind = ? AND id = ? AND {IS_PENDING}");
+    Ok(connection.prepare_cached(&sql)?.query_one((kind.get_name(), id), read_transfer).optional()?)
 }
 
 /// Returns the pending refunds and then the pending withdrawals, each oldest first.
@@ -179,14 +196,35 @@ pub fn add_missing_keys(connection: &Connection) -> rusqlite::Result<()> {
     Ok(())
 }
 
-/// Stores `error` in the row of `transfer`, unless that is paid.
+/// Stores `error` in the row of `transfer`, unless that is paid. Every copy of the shop finds a conflict on the ledger.
+/// Any other failure is shown only after [`confirm_failure`].
 pub fn fail_transfer(connection: &Connection, transfer: &Transfer, error: &Failure) -> Result<()> {
-    let sql = "UPDATE transfers SET error_code = ?, error_message = ? WHERE kind = ? AND id = ? AND reference IS NULL
-        AND (error_code IS NOT ?1 OR error_message IS NOT ?2) RETURNING *";
-    let values = (&error.code, &error.message, transfer.get_kind().get_name(), &transfer.id);
+    let sql = "UPDATE transfers SET error_code = ?, error_message = ?, is_failure_unrecorded = ?
+        WHERE kind = ? AND id = ? AND nonce = ? AND reference IS NULL
+        AND (error_code IS NULL OR NOT ?3 AND (error_code != ?1 OR error_message != ?2)) RETURNING *";
+    let (needs_marker, kind) = (error.code != ID_CONFLICT_CODE, transfer.get_kind().get_name());
+    let values = (&error.code, &error.message, needs_marker, kind, &transfer.id, transfer.nonce);
     let failed_transfer = connection.prepare_cached(sql)?.query_one(values, read_transfer).optional()?;
+    report_failure(connection, failed_transfer.filter(|_| !needs_marker))
+}
+
+/// Returns up to `max_count` of the failed transfers whose markers the ledger lacks.
+pub fn list_unrecorded_failures(connection: &Connection, max_count: usize) -> Result<Vec<Transfer>> {
+    let mut statement = connection.prepare_cached("SELECT * FROM transfers WHERE is_failure_unrecorded LIMIT ?")?;
+    Ok(statement.query_map([max_count], read_transfer)?.collect::<Result<_, _>>()?)
+}
+
+/// Shows the failure of `transfer`, whose marker the ledger has.
+pub fn confirm_failure(connection: &Connection, transfer: &Transfer) -> Result<()> {
+    let sql = "UPDATE transfers SET is_failure_unrecorded = 0
+        WHERE kind = ? AND id = ? AND nonce = ? AND +is_failure_unrecorded RETURNING *";
+    let values = (transfer.get_kind().get_name(), &transfer.id, transfer.nonce);
+    report_failure(connection, connection.prepare_cached(sql)?.query_one(values, read_transfer).optional()?)
+}
+
+fn report_failure(connection: &Connection, transfer: Option<Transfer>) -> Result<()> {
     let time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    failed_transfer.map_or(Ok(()), |transfer| report_transfer(connection, transfer, time_ms))
+    transfer.map_or(Ok(()), |transfer| report_transfer(connection, transfer, time_ms))
 }
 
 /// Returns whether `payment` has the sale of `transfer`, as far as that is known.
@@ -227,7 +265,8 @@ pub fn settle_transfer(connection: &Connection, payment: &SentPayment) -> Result
         return fail_transfer(connection, &transfer, &conflict).map(|()| Some(transfer.id));
     }
     let sql = "UPDATE transfers SET minor_units = ?, payee = ?, reference = ?, time_ms = ?, claim = ?,
-        error_code = NULL, error_message = NULL, is_lost = 0 WHERE kind = ? AND id = ? RETURNING *";
+        error_code = NULL, error_message = NULL, is_lost = 0, is_failure_unrecorded = 0
+        WHERE kind = ? AND id = ? RETURNING *";
     let (claim, kind) = (payment.to_withdrawal_claim().map(|claim| claim.to_string()), transfer.get_kind().get_name());
     let values = (terms.amount.0, payee, reference.to_string(), time_ms, claim, kind, &transfer.id);
     let paid_transfer = connection.prepare_cached(sql)?.query_one(values, read_transfer)?;

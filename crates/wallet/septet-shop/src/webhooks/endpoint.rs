@@ -22,6 +22,8 @@ use crate::token::open_secret_file;
 /// The file in the wallet's directory that holds the signing secret. If it is missing, the next start creates a new one.
 pub const WEBHOOK_SECRET_FILE_NAME: &str = "webhook-secret";
 const SECRET_PREFIX: &str = "whsec_";
+/// Common firewalls refuse a request without that header.
+const USER_AGENT: &str = "septet-shop";
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The receiver of the shop's events.
@@ -48,6 +50,14 @@ fn is_loopback(host: &str) -> bool {
     host == "localhost" || host.trim_matches(['[', ']']).parse().is_ok_and(|address: IpAddr| address.is_loopback())
 }
 
+/// Returns the delay from `now` that a `Retry-After` header asks for, with a number of seconds or with a date.
+pub(super) fn parse_retry_after(text: &str, now: jiff::Timestamp) -> Option<Duration> {
+    text.parse().map(Duration::from_secs).ok().or_else(|| {
+        let time = jiff::fmt::rfc2822::DateTimeParser::new().parse_timestamp(text).ok()?;
+        time.duration_since(now).try_into().ok()
+    })
+}
+
 impl Endpoint {
     /// Reads or creates the signing secret in `directory`. `url` must be HTTPS, or HTTP to a loopback address.
     pub fn open(directory: &Path, url: &str) -> Result<Self> {
@@ -63,7 +73,8 @@ impl Endpoint {
         let key = key.map(Zeroizing::new).filter(|key| (24..=64).contains(&key.len())).with_context(|| {
             format!("{} is invalid, expected {SECRET_PREFIX} and 24 to 64 bytes in Base64", path.display())
         })?;
-        let builder = Client::builder().no_proxy().redirect(Policy::none()).timeout(REQUEST_TIMEOUT);
+        let builder =
+            Client::builder().user_agent(USER_AGENT).no_proxy().redirect(Policy::none()).timeout(REQUEST_TIMEOUT);
         // Plain HTTP must work on a machine without root certificates.
         let builder = if scheme == "http" { builder.tls_certs_only([]) } else { builder };
         Ok(Self { client: builder.build().context("cannot create the webhook client")?, url, key })
@@ -91,10 +102,10 @@ impl Endpoint {
         if response.status().is_success() {
             return Ok(());
         }
-        let delay_seconds = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok()?.parse().ok());
+        let retry_after = response.headers().get(RETRY_AFTER).and_then(|value| value.to_str().ok());
         Err(DeliveryError {
             message: format!("the receiver answered with the status {}", response.status()),
-            min_delay: Duration::from_secs(delay_seconds.unwrap_or(0)),
+            min_delay: retry_after.and_then(|text| parse_retry_after(text, jiff::Timestamp::now())).unwrap_or_default(),
         })
     }
 }

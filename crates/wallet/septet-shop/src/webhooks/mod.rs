@@ -4,7 +4,15 @@ mod endpoint;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashSet, convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use septet_wallet::WalletError;
@@ -34,6 +42,19 @@ pub struct WebhookState {
     pub signal: Notify,
     /// The failure of the last attempt.
     pub error: Mutex<Option<String>>,
+    holds_failures: AtomicBool,
+}
+
+impl WebhookState {
+    /// Keeps the failures of transfers from being sent. An old copy can have one that a payment has superseded.
+    pub fn hold_failures(&self) {
+        self.holds_failures.store(true, Ordering::Release);
+    }
+
+    pub fn release_failures(&self) {
+        self.holds_failures.store(false, Ordering::Release);
+        self.signal.notify_one();
+    }
 }
 
 struct Sender {
@@ -51,7 +72,7 @@ fn compute_retry_delay(failure_count: u32, min_delay: Duration) -> Duration {
 }
 
 impl Sender {
-    /// Returns the event's id when the result of one attempt is stored.
+    /// Returns the event's ordering key when the result of one attempt is stored.
     async fn attempt_delivery(self: Arc<Self>, event: PendingEvent) -> Result<String> {
         let (result, id) = (self.endpoint.send_message(&event.id, event.body).await, event.id.clone());
         *self.state.error.lock() = result.as_ref().err().map(|error| error.message.clone());
@@ -65,7 +86,7 @@ impl Sender {
                 sleep(MIN_RETRY_DELAY).await;
             }
         }
-        Ok(event.id)
+        Ok(event.ordering_key)
     }
 }
 
@@ -76,9 +97,11 @@ pub async fn deliver_events(
     state: Arc<WebhookState>,
 ) -> Result<Infallible, WalletError> {
     let sender = Arc::new(Sender { database, endpoint, state, start: Instant::now() });
-    let (mut tasks, mut running_ids) = (JoinSet::new(), HashSet::new());
+    let (mut tasks, mut running_keys) = (JoinSet::new(), HashSet::new());
     loop {
-        let list_events = |connection: &_| list_pending_events(connection, MAX_CONCURRENT_ATTEMPTS);
+        let omits_failures = sender.state.holds_failures.load(Ordering::Acquire);
+        let list_events =
+            move |connection: &_| list_pending_events(connection, MAX_CONCURRENT_ATTEMPTS, omits_failures);
         let mut next_due_time = None;
         for event in sender.database.run_operation(list_events).await? {
             let due_time = sender.start + Duration::from_millis(event.due_time_ms);
@@ -86,7 +109,7 @@ pub async fn deliver_events(
                 next_due_time = Some(due_time);
                 break;
             }
-            if tasks.len() < MAX_CONCURRENT_ATTEMPTS && running_ids.insert(event.id.clone()) {
+            if tasks.len() < MAX_CONCURRENT_ATTEMPTS && running_keys.insert(event.ordering_key.clone()) {
                 tasks.spawn(sender.clone().attempt_delivery(event));
             }
         }
@@ -97,7 +120,7 @@ pub async fn deliver_events(
             result = tasks.join_next(), if !tasks.is_empty() => result,
         };
         while let Some(result) = result.take().or_else(|| tasks.try_join_next()) {
-            running_ids.remove(&result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?);
+            running_keys.remove(&result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?);
         }
     }
 }

@@ -13,8 +13,8 @@ use tokio::{
 
 use super::*;
 use crate::{
-    model::PaymentEvent,
-    records::events::{count_pending_events, enable_events, report_payment},
+    model::{PaymentEvent, Transfer},
+    records::events::{count_pending_events, enable_events, report_payment, report_transfer},
 };
 
 /// A request that the receiver has, and the sender of its response's status.
@@ -28,6 +28,7 @@ struct Attempt {
 async fn start_receiver() -> (String, mpsc::UnboundedReceiver<Attempt>) {
     let (sender, receiver) = mpsc::unbounded_channel();
     let handle_request = async move |headers: HeaderMap, body: String| {
+        assert_eq!(headers["user-agent"], "septet-shop");
         let (response, status) = oneshot::channel();
         sender.send(Attempt { id: headers["webhook-id"].to_str().unwrap().to_owned(), body, response }).ok();
         (status.await.unwrap_or(StatusCode::INTERNAL_SERVER_ERROR), [(LOCATION, "/other")])
@@ -147,4 +148,43 @@ async fn queues_events_while_the_receiver_stalls() {
     });
     wait_for_empty_queue(&database).await;
     assert_eq!(HashSet::<_>::from_iter(std::iter::from_fn(|| id_receiver.try_recv().ok())).len(), event_count);
+}
+
+#[test]
+fn reads_both_forms_of_retry_after() {
+    let now = "1994-11-06T08:49:07Z".parse().unwrap();
+    let texts = ["120", "Sun, 06 Nov 1994 08:49:37 GMT", "Sun, 06 Nov 1994 08:49:00 GMT", "soon"];
+    let delays = texts.map(|text| endpoint::parse_retry_after(text, now).map(|delay| delay.as_secs()));
+    assert_eq!(delays, [Some(120), Some(30), None, None]);
+}
+
+/// Each payment's event is queued last, so any earlier event that may be sent has started before it.
+#[tokio::test]
+async fn sends_no_failure_of_a_transfer_beside_a_later_event_or_while_failures_are_held() {
+    let (directory, state) = (tempfile::tempdir().unwrap(), Arc::<WebhookState>::default());
+    let ((url, mut attempts), database) = tokio::join!(start_receiver(), open_database(directory.path()));
+    let queue_transfer = async |reference: Option<&str>| {
+        let transfer =
+            Transfer { reference: reference.map(Into::into), ..Transfer::new("1".into(), 1, "".into(), None) };
+        database.run_operation(move |connection| report_transfer(connection, transfer, 1)).await.unwrap();
+    };
+    let mut receive_event = async |expected: &str| {
+        let attempt = attempts.recv().await.unwrap();
+        assert!(attempt.body.contains(expected), "{}", attempt.body);
+        attempt.response
+    };
+    state.hold_failures();
+    tokio::spawn(deliver_events(database.clone(), Endpoint::open(directory.path(), &url).unwrap(), state.clone()));
+    queue_transfer(None).await;
+    queue_event(&database, &state, 0).await;
+    receive_event("payment.received").await.send(StatusCode::OK).unwrap();
+    state.release_failures();
+    let failure_response = receive_event("withdrawal.failed").await;
+    queue_transfer(Some("P9")).await;
+    for index in 1..4 {
+        queue_event(&database, &state, index).await;
+        receive_event("payment.received").await.send(StatusCode::OK).unwrap();
+    }
+    failure_response.send(StatusCode::OK).unwrap();
+    receive_event("withdrawal.paid").await;
 }

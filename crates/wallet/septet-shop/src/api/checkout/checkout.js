@@ -6,7 +6,10 @@ const element = /** @type {HTMLElement} */ (document.getElementById("status"));
 
 /** Returns whether the request is payable. */
 async function updateStatus() {
-  const response = await fetch(`${location.pathname}/status`, { signal: AbortSignal.timeout(30000) });
+  // Safari 15 lacks AbortSignal.timeout.
+  const controller = new AbortController();
+  setTimeout(() => controller.abort(), 30000);
+  const response = await fetch(`${location.pathname}/status`, { signal: controller.signal });
   const { status, message, is_payable: isPayable } = await response.json();
   element.dataset.status = status;
   showMessage(message);

@@ -11,7 +11,7 @@ use crate::{
 
 /// Acknowledges the pending events, and returns their ids and bodies.
 fn take_events(connection: &Connection) -> Vec<(String, Value)> {
-    let events = list_pending_events(connection, 100).unwrap();
+    let events = list_pending_events(connection, 100, false).unwrap();
     events.iter().for_each(|event| acknowledge_event(connection, &event.id).unwrap());
     events.into_iter().map(|event| (event.id, serde_json::from_str(&event.body).unwrap())).collect()
 }
@@ -93,7 +93,7 @@ fn gives_an_event_the_same_id_in_every_copy() {
 fn replaces_the_events_of_a_lost_payment() {
     let connection = &create_reporting_connection();
     insert_payments(connection, &[create_payment(1, 1, 100)]).unwrap();
-    let lost_id = list_pending_events(connection, 1).unwrap().remove(0).id;
+    let lost_id = list_pending_events(connection, 1, false).unwrap().remove(0).id;
     discard_entry(connection, &HistoryEntry::Received(create_payment(1, 1, 100))).unwrap();
     assert_eq!(list_types(&take_events(connection)), ["payment.lost"]);
     insert_payment(connection, &create_payment(2, 1, 100), 1).unwrap();
@@ -113,7 +113,7 @@ fn reports_each_end_of_a_transfer_once() {
         insert_transfer(connection, refund.clone()).unwrap();
         // A second event would replace an undelivered one, so each is taken at once.
         for _ in 0..2 {
-            fail_transfer(connection, &refund, &Failure::new("insufficient_funds", "")).unwrap();
+            record_failure(connection, &refund, "insufficient_funds");
             events.extend(take_events(connection));
         }
     }
@@ -138,7 +138,7 @@ fn withdraws_the_undelivered_failure_of_a_transfer_that_is_pending_or_paid() {
         let refund = Transfer::new("a".into(), 10, create_request(10).to_string(), Some("sale".into()));
         for transfer in [&refund, &Transfer::new("a".into(), 10, "payee".into(), None)] {
             insert_transfer(connection, transfer.clone()).unwrap();
-            fail_transfer(connection, transfer, &Failure::new("insufficient_funds", "")).unwrap();
+            record_failure(connection, transfer, "insufficient_funds");
         }
         if is_repeated {
             insert_transfer(connection, refund.clone()).unwrap();

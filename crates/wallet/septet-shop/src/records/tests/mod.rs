@@ -78,6 +78,16 @@ fn create_connection() -> Connection {
     connection
 }
 
+/// Fails the stored transfer with the id of `transfer`, which is pending until the ledger has the marker of that.
+fn record_failure(connection: &Connection, transfer: &Transfer, code: &str) {
+    let load_transfer = || find_transfer(connection, transfer.get_kind(), &transfer.id).unwrap().unwrap();
+    fail_transfer(connection, &load_transfer(), &Failure::new(code, "")).unwrap();
+    for unrecorded in list_unrecorded_failures(connection, 1).unwrap() {
+        assert_eq!((load_transfer().status, load_transfer().error), (TransferStatus::Pending, None));
+        confirm_failure(connection, &unrecorded).unwrap();
+    }
+}
+
 #[test]
 fn completes_a_request_once() {
     let connection = &create_connection();
@@ -171,7 +181,7 @@ fn attributes_a_payment_without_a_sale_only_to_an_equal_failed_refund() {
         insert_payment(connection, &create_payment(1, 1, 100), 0).unwrap();
         let refund = Transfer::new("a".into(), 10, request.to_string(), Some("sale".into()));
         let refund = insert_transfer(connection, refund).unwrap();
-        fail_transfer(connection, &refund, &Failure::new("insufficient_funds", "")).unwrap();
+        record_failure(connection, &refund, "insufficient_funds");
         let id = PaymentId::from_keys(PaymentId::from_request(paid_request).get_request_key(), id.get_caller_key());
         let payment = create_refund_payment(id, 2, 10, PaymentLabel::Unmarked);
         let get_error = || find_transfer(connection, TransferKind::Refund, "a").unwrap().unwrap().error;
@@ -234,6 +244,12 @@ async fn converts_schema_version_1() {
         insert_payment(connection, &ReceivedPayment { request_fingerprint: None, ..create_payment(2, 1, 40) }, 0)?;
         extend_list(connection, 2, 10)?;
         assert_eq!(list_rows(connection, None), [(1, false), (2, true)]);
+        // A wallet that has not stored the request reports the output's own tag.
+        let tag = create_request(100).get_lookup_tag().derive_public_tag();
+        assert_eq!(
+            insert_payment(connection, &ReceivedPayment { tag, ..create_payment(3, 1, 100) }, 0)?.unwrap(),
+            "sale"
+        );
         let id = TransferKind::Refund.derive_payment_id("a");
         assert!(settle_transfer(connection, &create_refund_payment(id, 3, 10, PaymentLabel::Unmarked))?.is_some());
         load_request(connection, "sale", 0)
@@ -286,7 +302,7 @@ fn limits_refunds_to_the_payments_of_their_sale() {
     assert_eq!(insert_refund("b", 41, "second").unwrap_err(), ErrorCode::ExcessRefund);
     assert_eq!(list_pending_transfers(connection).unwrap().len(), 1);
 
-    fail_transfer(connection, &refund, &Failure::new("expired_request", "")).unwrap();
+    record_failure(connection, &refund, "expired_request");
     assert_eq!(find_transfer(connection, TransferKind::Refund, "a").unwrap().unwrap().status, TransferStatus::Failed);
     assert_eq!(insert_refund("a", 100, "second").unwrap().status, TransferStatus::Pending);
     assert_eq!(load_request(connection, "sale", 0).unwrap().refunded_minor_units, 100);
