@@ -109,6 +109,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 
 | File | Subject |
 |---|---|
+| [order-identity](order-identity.md) | What makes two orders the same, and why no row executes twice. |
 | [order-exchange](order-exchange.md) | How consoles gather approvals before an order reaches the ledger. |
 | [order-safeguards](order-safeguards.md) | The revocation of orders, the registry of court keys, and passing orders on. |
 | [freeze-spacing](freeze-spacing.md) | The interval between freezes, which lets slow wallets pay. |

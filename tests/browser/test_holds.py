@@ -29,8 +29,8 @@ from pages import (
 )
 
 COURT = "Sample Enforcement Court"
-DEBTOR, OTHER_DEBTOR, COURT_WALLET = 41, 42, 43
-DEPOSITS = {DEBTOR: "301.00", OTHER_DEBTOR: "1001.00", COURT_WALLET: "1.00"}
+DEBTOR, OTHER_DEBTOR, COURT_WALLET, THIRD_DEBTOR = 41, 42, 43, 44
+DEPOSITS = {DEBTOR: "301.00", OTHER_DEBTOR: "1001.00", COURT_WALLET: "1.00", THIRD_DEBTOR: "501.00"}
 VERIFIER_DIRECTORY = Path(__file__).parents[2] / "tools" / "python-verifier" / "src"
 
 
@@ -52,7 +52,7 @@ def accounts(network: Network) -> dict[int, str]:
     with ThreadPoolExecutor() as executor:
         account_ids = dict(zip(DEPOSITS, executor.map(fund_wallet, DEPOSITS), strict=True))
     # A payment absorbs the deposit, which a hold can then catch.
-    for debtor in (DEBTOR, OTHER_DEBTOR):
+    for debtor in (DEBTOR, OTHER_DEBTOR, THIRD_DEBTOR):
         network.make_payment(debtor, COURT_WALLET, "1.00")
     return account_ids
 
@@ -160,6 +160,51 @@ def test_holds_and_seizes_an_amount(consoles: Consoles, network: Network, accoun
     click_button(page, "Preview")
     verify_evidence(commit_order(consoles, send_to_checker(page)), network, 15_000)
     expect_text(consoles.open_page(1, "maker", f"/holds?search={debtor}"), "Holds 50.00\xa0EUR")
+
+
+def expect_repetition(page: Page, order_path: str, expected_text: str) -> None:
+    click_button(page, "Preview")
+    expect_text(page, expected_text)
+    expect(page.get_by_role("button", name="Send to a checker")).to_have_count(0)
+    expect(page.get_by_role("link", name="Open the earlier order")).to_have_attribute("href", order_path)
+
+
+def test_holds_and_seizes_once_for_a_repeated_form(consoles: Consoles, accounts: dict[int, str]) -> None:
+    debtor = accounts[THIRD_DEBTOR]
+
+    def fill_hold(bank: int) -> Page:
+        page = consoles.open_page(bank, "maker", "/orders/new?kind=hold")
+        fill_case(page, "EN-2027-0021")
+        fill_form(page, {"Debtor's account": debtor, "Amount": "500.00"})
+        page.get_by_label("Urgent").check()
+        return page
+
+    page = fill_hold(1)
+    form_url = page.url
+    click_button(page, "Preview")
+    hold_path = send_to_checker(page)
+    commit_order(consoles, hold_path)
+    page.goto(form_url)
+    page.get_by_label("Urgent").uncheck()
+    expect_repetition(page, hold_path, "This order has already been entered, with another urgency.")
+    page = fill_hold(2)
+    expect_repetition(page, hold_path, "This order has already been entered. Bank 1 entered it as")
+    check_page(page, "hold-repetition", "Nothing new is stored")
+
+    check_balance(consoles, debtor, "EN-2027-0022")
+    page = start_order_on_hold(consoles, debtor, "Seize", "EN-2027-0023")
+    form_url = page.url
+    fill_form(page, {"Amount": "200.00", "Court's account": debtor})
+    click_button(page, "Preview")
+    expect_text(page, "The court's account is the debtor's own account")
+    click_link(page, "Change the order")
+    fill_form(page, {"Court's account": accounts[COURT_WALLET]})
+    click_button(page, "Preview")
+    seizure_path = send_to_checker(page)
+    commit_order(consoles, seizure_path)
+    check_balance(consoles, debtor, "EN-2027-0024")
+    page.goto(form_url)
+    expect_repetition(page, seizure_path, "This order has already been entered.")
 
 
 def register_court_key(network: Network, key_path: Path) -> None:

@@ -40,6 +40,7 @@ def test_discloses_statement(consoles: Consoles, network: Network, references: l
     check_page(page, "statement-form", "is before the first day")
     fill_form(page, {"First day": str(first_day), "Last day": str(last_day)})
     click_button(page, "Preview")
+    preview_url = page.url
     check_page(page, "statement-preview", f"{last_day} 23:59:59")
     order_path = send_to_checker(page)
 
@@ -74,3 +75,16 @@ def test_discloses_statement(consoles: Consoles, network: Network, references: l
     page.go_back()
     click_link(page, "Identify the counterparties")
     expect(page.get_by_label("Or paste the list")).to_contain_text(payee_id)
+
+    page.goto(preview_url)
+    click_link(page, "Change the order")
+    click_button(page, "Preview")
+    check_page(page, "statement-repetition", "This order has already been entered")
+    page.get_by_label("The court wants this order to be executed once more").check()
+    click_button(page, "Execute it again")
+    expect_text(page, "This order executes the court's document once more")
+    repetition_path = send_to_checker(page)
+    assert repetition_path != order_path
+    page = open_received_order(consoles, 1, "checker", repetition_path)
+    check_page(page, "statement-repetition-approval", "This order executes the court's document once more")
+    expect(page.get_by_label("The court wants its order to be executed once more")).to_have_attribute("required", "")

@@ -12,7 +12,7 @@ that shares an account with it. Before it signs, it reads the other banks' feeds
 as an approver of every order on which fewer than five banks have decided. [Earlier rules](lift-signed-without-all-approvals-before-rule-version-3.md) skip that read.
 
 A first version had no such limit. A model testing it found that two stopped consoles then stalled a lift behind a freeze with three approvals and
-two rejections. Nobody can tell those consoles from two that have approved and reached no other, so there the lift now goes first.
+two rejections. Nobody can tell those consoles from two that have approved and reached no other, so there the lift went first, [until that was undone](lift-overtakes-freeze-of-isolated-banks.md).
 
 Otherwise no honest bank signs a lift between a freeze's fifth approval and its acceptance. If a lift still commits first, its honest
 approvals all precede the freeze's fifth, and a faulty bank could have added its own at that time too. The lift was then approved first.

@@ -164,8 +164,10 @@ impl SignedStatement {
 }
 
 /// What reviewers see of an order beyond the content that the ledger records.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IntakeDetails {
+    /// The order whose instruction this one deliberately executes again.
+    pub repeats: Option<OrderId>,
     /// The provision under which the court acts.
     pub legal_basis: String,
     /// When the order was served on the proposer, in Unix milliseconds.
@@ -176,6 +178,31 @@ pub struct IntakeDetails {
     pub document_name: String,
     /// What the proposer's maker has confirmed about the court's list.
     pub list_report: ListReport,
+}
+
+/// Precedes the id of a repeated order. Other details start with the length of `legal_basis`, as in the stored proposals of
+/// release 0.4.0, whose hashes and signatures must remain valid.
+const REPETITION_MARKER: u32 = u32::MAX;
+
+impl BorshSerialize for IntakeDetails {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { repeats, legal_basis, served_ms, deadline_ms, document_name, list_report } = self;
+        repeats.iter().try_for_each(|order_id| (REPETITION_MARKER, order_id).serialize(writer))?;
+        (legal_basis, served_ms, deadline_ms, document_name, list_report).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for IntakeDetails {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let prefix = <[u8; 4]>::deserialize_reader(reader)?;
+        let (repeats, unused_prefix) = match u32::from_le_bytes(prefix) {
+            REPETITION_MARKER => (Some(OrderId::deserialize_reader(reader)?), &[][..]),
+            _ => (None, &prefix[..]),
+        };
+        let (legal_basis, served_ms, deadline_ms, document_name, list_report) =
+            BorshDeserialize::deserialize_reader(&mut io::Read::chain(unused_prefix, reader))?;
+        Ok(Self { repeats, legal_basis, served_ms, deadline_ms, document_name, list_report })
+    }
 }
 
 /// The parts of a court's list that an order does not express.
@@ -269,6 +296,15 @@ mod tests {
     use septet_crypto::{decode, encode};
 
     use super::*;
+
+    #[test]
+    fn keeps_the_encoding_of_details_that_repeat_no_order() {
+        let bytes = encode(&("Act", 1_u64, 2_u64, "order.pdf", 0_u32));
+        let mut details = decode::<IntakeDetails>(&bytes).unwrap();
+        assert_eq!((details.repeats, encode(&details)), (None, bytes));
+        details.repeats = Some(OrderId(Digest([7; 32])));
+        assert_eq!(decode::<IntakeDetails>(&encode(&details)).unwrap(), details);
+    }
 
     #[test]
     fn encodes_each_list_report_in_one_way() {

@@ -37,8 +37,14 @@ impl MockConsole {
     fn add_offer(&mut self, case_number: &str, change: impl FnOnce(&mut Offer)) -> OrderId {
         let (account_id, document) = (AccountId(1.into()), b"document".to_vec());
         let [legal_basis, document_name] = ["Sample Act", "order.txt"].map(String::from);
-        let details =
-            IntakeDetails { legal_basis, served_ms: 0, deadline_ms: 0, document_name, list_report: Default::default() };
+        let details = IntakeDetails {
+            repeats: None,
+            legal_basis,
+            served_ms: 0,
+            deadline_ms: 0,
+            document_name,
+            list_report: Default::default(),
+        };
         let order = Order {
             ledger_id: self.directory.genesis.get_ledger_id(),
             proposer: self.directory.get_bank(),
@@ -113,13 +119,13 @@ fn offer_inflated_batch(offer: &mut Offer, genesis: &Genesis) {
         .unwrap();
 }
 
-/// Makes `offer` a seizure whose inquiry is not on the ledger.
-fn offer_unbound_seizure(offer: &mut Offer) {
+/// Makes `offer` a seizure from account 1 whose inquiry is not on the ledger.
+fn offer_unbound_seizure(offer: &mut Offer, recipient: AccountId) {
     let (order, account) = (&mut offer.proposal.order, AccountId(1.into()));
     let case_hash = RowCase::from_public_case(&order.case.case_number).compute_hash();
     let hold_id = HoldId { order_id: OrderId(Digest::default()), row_index: 0 };
     let rows = vec![SeizureRow { account, hold_id, version: 1, amount: Amount(1), case_hash }];
-    order.action = OrderAction::Seize { recipient: account, inquiry: Default::default(), rows };
+    order.action = OrderAction::Seize { recipient, inquiry: Default::default(), rows };
 }
 
 /// Waits until the console of bank 2 has stored or discarded every announced order.
@@ -202,7 +208,8 @@ fn ignores_invalid_orders_and_statements() {
             mock.add_offer("other targets", |offer| offer.targets = vec![TargetLabel::Account(AccountId(2.into()))]);
         let endless_id = mock.add_offer("endless period", |offer| offer.proposal.order.approval_deadline_ms = u64::MAX);
         let inflated_id = mock.add_offer("inflated batch", |offer| offer_inflated_batch(offer, &directory.genesis));
-        let unbound_id = mock.add_offer("unknown inquiry", offer_unbound_seizure);
+        let unbound_id = mock.add_offer("unknown inquiry", |offer| offer_unbound_seizure(offer, AccountId(2.into())));
+        let to_debtor_id = mock.add_offer("to debtor", |offer| offer_unbound_seizure(offer, AccountId(1.into())));
         let valid_id = mock.add_offer("valid", |_| {});
         mock.add_approval(honest_id, valid_id);
         mock.statements
@@ -222,7 +229,7 @@ fn ignores_invalid_orders_and_statements() {
         case_numbers.sort();
         assert_eq!(
             case_numbers,
-            ["F-9", "endless period", "inflated batch", "other targets", "unknown inquiry", "valid"]
+            ["F-9", "endless period", "inflated batch", "other targets", "to debtor", "unknown inquiry", "valid"]
         );
         assert_eq!(
             get_error_code(consoles.get_maker(2).approve_order(endless_id).await),
@@ -236,6 +243,8 @@ fn ignores_invalid_orders_and_statements() {
         assert_eq!(error.message, "the order differs from row 2 of the signed batch");
         let error = consoles.get_maker(2).approve_order(unbound_id).await.unwrap_err();
         assert_eq!(error.message, "the ledger lacks the balance inquiry that the seizure names as entry 0");
+        let error = consoles.get_maker(2).approve_order(to_debtor_id).await.unwrap_err();
+        assert_eq!(error.message, "the court's account is the debtor's own account");
         let detail = consoles.wait_until(2, honest_id, |detail| detail.order.approval_count >= 4).await;
         assert_eq!((detail.order.status, detail.banks[6].decision), (OrderStatus::Pending, None));
         check_forged_relay(&mut consoles, honest_id).await;

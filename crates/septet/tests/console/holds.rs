@@ -9,13 +9,14 @@ use serde_json::json;
 
 use crate::{commands::*, common::wait_until, consoles::*};
 
-const APPROVERS: [u8; 5] = [1, 2, 3, 4, 5];
+pub const APPROVERS: [u8; 5] = [1, 2, 3, 4, 5];
 
 /// Signs `list` as the file `name` with the key in the file `key_name`.
-fn sign_batch(consoles: &Consoles, name: &str, key_name: &str, list: &str) -> BatchRequest {
+pub fn sign_batch(consoles: &Consoles, name: &str, key_name: &str, list: &str, is_urgent: bool) -> BatchRequest {
+    let timing = if is_urgent { " --urgent" } else { "" };
     fs::write(consoles.devnet.path.join("list.csv"), list).unwrap();
     let command = format!(
-        "audit sign-batch hold list.csv --urgent --court Court --case-number B-1 --legal-basis Act --deadline 2099-01-31 \
+        "audit sign-batch hold list.csv{timing} --court Court --case-number B-1 --legal-basis Act --deadline 2099-01-31 \
          --key {key_name} --genesis genesis.json --output {name}"
     );
     run_successfully(consoles, &command);
@@ -23,7 +24,7 @@ fn sign_batch(consoles: &Consoles, name: &str, key_name: &str, list: &str) -> Ba
     BatchRequest { file_name: name.into(), batch, served_ms: None, exclude_invalid_rows: true }
 }
 
-fn create_request(kind: OrderKind, case_number: &str, rows: &[(AccountId, HoldId, &str)]) -> OrderRequest {
+pub fn create_request(kind: OrderKind, case_number: &str, rows: &[(AccountId, HoldId, &str)]) -> OrderRequest {
     let rows = rows.iter().map(|(account, hold_id, amount)| format!("{account};{hold_id};{amount}"));
     OrderRequest::new_sample(kind, case_number, ["account;hold;amount".into()].into_iter().chain(rows))
 }
@@ -33,7 +34,7 @@ async fn list_statuses(consoles: &Consoles, bank: u8, order_id: OrderId) -> Vec<
     page.items.iter().map(|result| result.row.status).collect()
 }
 
-async fn list_holds(consoles: &Consoles, role: OfficerRole, account: AccountId) -> Vec<HoldState> {
+pub async fn list_holds(consoles: &Consoles, role: OfficerRole, account: AccountId) -> Vec<HoldState> {
     let filter = HoldFilter { account: Some(account), order_id: None };
     consoles.get_client(1, role).list_holds(filter, &PageQuery::default()).await.unwrap().items
 }
@@ -66,14 +67,14 @@ async fn commit_batch(consoles: &Consoles, [first, second]: [AccountId; 2]) -> O
     register_court_key(consoles, "Court", court_key.as_str().unwrap());
     let unknown = AccountId(77.into());
     let list = format!("case;account;amount\nC-1;{first};5,00\nC-2;{first};7\nC-3;{unknown};1\nC-4;{second};9.50\n");
-    let request = sign_batch(consoles, "court.batch", "court.key", &list);
+    let request = sign_batch(consoles, "court.batch", "court.key", &list, true);
 
     run_successfully(consoles, "audit court-key --key other.key");
     let mut changed = request.clone();
     let index = changed.batch.windows(4).position(|bytes| bytes == b"9.50").unwrap();
     changed.batch[index] = b'8';
     for (request, expected_cause) in [
-        (sign_batch(consoles, "other.batch", "other.key", &list), "is not registered"),
+        (sign_batch(consoles, "other.batch", "other.key", &list, true), "is not registered"),
         (changed, "signature is invalid"),
         (BatchRequest { exclude_invalid_rows: false, ..request.clone() }, "row 4: no bank has registered this account"),
     ] {
@@ -92,7 +93,7 @@ async fn commit_batch(consoles: &Consoles, [first, second]: [AccountId; 2]) -> O
         let expected = [RowStatus::Applied, RowStatus::Applied, RowStatus::Excluded, RowStatus::Applied];
         assert_eq!(list_statuses(consoles, bank, order_id).await, expected);
     }
-    assert_eq!(get_error_code(consoles.get_maker(6).propose_batch(&request).await), Some(ErrorCode::Conflict));
+    assert_eq!(consoles.get_maker(6).propose_batch(&request).await.unwrap().order_id, order_id);
     order_id
 }
 
@@ -128,6 +129,9 @@ async fn check_false_seizure(consoles: &Consoles, account: AccountId, hold_id: H
 
     let records = septet_console::open_records(&consoles.devnet.banks[0]).unwrap();
     records.execute("UPDATE balance_inquiries SET balance = '100000'", ()).unwrap();
+    let to_debtor = OrderRequest { court_account: Some(account), ..request.clone() };
+    let error = consoles.get_maker(1).propose_order(&to_debtor).await.unwrap_err();
+    assert!(error.message.contains("the court's account is the debtor's own account"), "{error}");
     let order_id = consoles.propose_order(&request, &[1]).await;
     consoles.wait_until(2, order_id, |_| true).await;
     // The checker's own request makes the check, whatever a maker has recorded.

@@ -11,6 +11,7 @@ mod consoles;
 mod customers;
 mod deposits;
 mod holds;
+mod instructions;
 mod order_decisions;
 mod orders;
 mod outages;

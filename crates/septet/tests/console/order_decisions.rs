@@ -748,7 +748,7 @@ async fn signs_no_lift_while_an_unreachable_bank_may_have_approved_a_freeze() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn commits_a_lift_without_two_consoles_once_five_banks_have_decided_on_a_freeze() {
+async fn commits_a_lift_without_two_consoles_once_a_freeze_that_they_can_approve_is_withdrawn() {
     let mut consoles = Consoles::start().await;
     let first_id = consoles.propose_order(&create_freeze(1), &[1, 2, 3, 4, 5]).await;
     consoles.wait_for_status(1, first_id, OrderStatus::Committed).await;
@@ -760,8 +760,36 @@ async fn commits_a_lift_without_two_consoles_once_five_banks_have_decided_on_a_f
         consoles.get_checker(bank).reject_order(second_id, "Not served").await.unwrap();
     }
     let request = OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [first_id]);
-    let lift_id = consoles.propose_order(&request, &[1, 2, 3, 4, 5]).await;
+    let lift_id = consoles.get_maker(1).propose_order(&request).await.unwrap().order_id;
+    let error = consoles.get_checker(1).approve_order(lift_id).await.unwrap_err();
+    assert!(error.message.contains(&second_id.to_string()), "{error}");
+    consoles.get_checker(1).withdraw_order(second_id, "Not served").await.unwrap();
+    consoles.approve_order(lift_id, &[1, 2, 3, 4, 5]).await;
     consoles.wait_for_status(1, lift_id, OrderStatus::Committed).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn submits_no_lift_before_it_has_read_the_fifth_approval_of_a_freeze() {
+    let mut consoles = Consoles::start().await;
+    let [freeze_id, lift_id] = approve_unsubmitted_freeze(&mut consoles).await;
+    consoles.kill_console(5);
+    // Bank 6 returns with the lift's fifth approval, and cannot read the feed that has the freeze's.
+    let key = consoles.devnet.get_bank(to_bank(7)).secrets.read_approval_key().unwrap();
+    let approval = hex::encode(key.sign(&Order::derive_approval_digest(&lift_id)).0);
+    let sql = format!(
+        "INSERT INTO statements VALUES ('{lift_id}', 7, x'{approval}', NULL, NULL, 0);
+         UPDATE orders SET approval_count = 5 WHERE order_id = '{lift_id}'"
+    );
+    execute_sql(&consoles, 6, &sql);
+    [1, 2, 3, 4, 6, 7].into_iter().for_each(|bank| consoles.start_console(bank));
+    let is_decided = |OrderDetail { order, .. }: &OrderDetail| {
+        order.sequence.is_some()
+            || order.ledger_rejection.as_ref().is_some_and(|cause| cause.contains(&freeze_id.to_string()))
+    };
+    assert_eq!(consoles.wait_until(6, lift_id, is_decided).await.order.sequence, None);
+    consoles.start_console(5);
+    let lift = consoles.wait_for_status(6, lift_id, OrderStatus::Committed).await.order;
+    assert!(consoles.wait_for_status(6, freeze_id, OrderStatus::Committed).await.order.sequence < lift.sequence);
 }
 
 #[tokio::test(flavor = "multi_thread")]

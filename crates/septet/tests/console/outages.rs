@@ -33,13 +33,14 @@ async fn wait_for_running_banks(consoles: &Consoles, expected: &[u8]) {
     wait_until("the running banks", async || list_running_banks().await == expected).await;
 }
 
-/// Two banks enter the same freeze of `account_id`, and then the same lift of one of them.
+/// Two banks enter the same freeze of `account_id` at the same time, and then the same lift of one of them.
 async fn check_equal_orders(consoles: &Consoles, account_id: AccountId) {
     let request = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [account_id, AccountId(9.into())]);
+    let second_id = consoles.get_maker(2).propose_order(&request).await.unwrap().order_id;
     let first_id = consoles.propose_order(&request, &[1]).await;
     consoles.wait_for_metric(3, "septet_console_waiting_orders", "maker", 1).await;
     consoles.wait_for_metric(3, "septet_console_due_orders", "", 1).await;
-    let second_id = consoles.propose_order(&request, &[2]).await;
+    consoles.approve_order(second_id, &[2]).await;
     assert_eq!(wait_for_overlaps(consoles, first_id, &[second_id]).await.unregistered_count, 1);
     for order_id in [first_id, second_id] {
         consoles.approve_order(order_id, &[1, 2, 3, 4, 5]).await;

@@ -104,6 +104,9 @@ pub struct OrderRequest {
     pub is_urgent: bool,
     /// The account that receives a seizure.
     pub court_account: Option<AccountId>,
+    /// The order whose instruction is to be executed again. Otherwise a repeated request returns the first order.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub repeats: Option<OrderId>,
 }
 
 impl OrderRequest {
@@ -133,6 +136,7 @@ impl OrderRequest {
             court_key: None,
             is_urgent: false,
             court_account: None,
+            repeats: None,
         }
     }
 }
@@ -172,6 +176,17 @@ pub struct Overlap {
     pub has_same_document: bool,
 }
 
+/// An order that already has the instruction of a request, which therefore stores nothing.
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Repetition {
+    /// The first such order.
+    pub order: OrderRecord,
+    /// A value in which the request differs from it, such as `amount`. Proposing then fails, and else returns `order`.
+    pub difference: Option<String>,
+    /// The value of [`OrderRequest::repeats`] that executes the instruction once more.
+    pub last_order_id: OrderId,
+}
+
 /// A valid target of a list.
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct TargetRow {
@@ -203,6 +218,8 @@ pub struct OrderPreview {
     pub ambiguities: Vec<RowReport>,
     /// The most recent overlapping orders.
     pub overlaps: Page<Overlap>,
+    /// The order that any bank has already entered for this instruction.
+    pub repetition: Option<Repetition>,
     /// The totals and the first 100 valid rows of a hold, a lift of holds or a seizure.
     pub rows: Option<RowSummary>,
 }
@@ -250,6 +267,8 @@ pub struct OrderRecord {
     pub lifts: Option<OrderId>,
     /// The committed unfreeze that lifted a freeze.
     pub lifted_by: Option<OrderId>,
+    /// The order whose instruction this one deliberately executes again.
+    pub repeats: Option<OrderId>,
     /// This bank's maker who entered or reviewed the order.
     pub maker: Option<String>,
     /// This bank's checker who approved the order.
@@ -262,7 +281,7 @@ pub struct OrderRecord {
     pub rejection_count: usize,
     /// The proposer's reason for withdrawing the order.
     pub withdrawal_reason: Option<String>,
-    /// The ledger's reason for refusing the order. If the status is `approved`, it is temporary, and only in an [`OrderDetail`].
+    /// Why the order is not on the ledger. If the status is `approved`, it is temporary, and only in an [`OrderDetail`].
     pub ledger_rejection: Option<String>,
     /// The order's sequence number. For a freeze it is the cutoff.
     pub sequence: Option<u64>,
@@ -278,6 +297,13 @@ impl OrderRecord {
     /// Returns whether the order still accepts decisions.
     pub fn is_open(&self) -> bool {
         self.status.is_open()
+    }
+
+    /// Returns whether the order stands for its instruction, so that entering that again stores nothing. One that this
+    /// bank has rejected or found invalid does not, so a faulty bank's order keeps no maker from entering the right one.
+    pub(crate) fn claims_instruction(&self) -> bool {
+        let is_refused_here = self.target_error.is_some() || self.own_decision == Some(Decision::Rejected);
+        !(self.status.is_void() || (self.is_open() && is_refused_here))
     }
 
     /// Returns the court's key, if the court receives the result directly.

@@ -16,6 +16,13 @@ fn format_stored_identity(context: &mut Context<'_>) -> rusqlite::Result<String>
     Ok(format_identity_terms(&identity.map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?))
 }
 
+/// Returns the ASCII letters and digits and the other scripts' characters of a case number, whose spelling differs between
+/// banks. An index stores the result, so it must not depend on a version of Unicode, and a change needs a migration.
+fn derive_case_key(case_number: &str) -> String {
+    let is_significant = |character: &char| character.is_ascii_alphanumeric() || !character.is_ascii();
+    case_number.chars().filter(is_significant).map(|character| character.to_ascii_lowercase()).collect()
+}
+
 /// Applies `is_match` to the search text in the second argument, and the stored text in the first.
 fn match_search(context: &mut Context<'_>, is_match: fn(&SearchPattern, &str) -> bool) -> rusqlite::Result<bool> {
     let pattern = context.get_or_create_aux(1, |search| search.as_str().map(SearchPattern::from_text))?;
@@ -31,6 +38,7 @@ pub(super) fn register_functions(connection: &Connection) -> rusqlite::Result<()
     for (name, convert_text) in [
         ("derive_identity_key", derive_identity_key as fn(&str) -> String),
         ("derive_reference_key", derive_reference_key),
+        ("derive_case_key", derive_case_key),
         ("format_text_terms", format_text_terms),
     ] {
         connection

@@ -25,6 +25,8 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     include_str!("schema/records_account_statements.sql"),
     include_str!("schema/records_books.sql"),
     include_str!("schema/records_persons.sql"),
+    // After release 0.4.0.
+    include_str!("schema/records_order_facts.sql"),
 ];
 
 /// The steps of `content.sqlite`.

@@ -7,8 +7,8 @@ use clap::Args;
 use septet_console::{
     ConsoleClient, ErrorCode,
     model::{
-        MAX_DOCUMENT_BYTES, ORDER_KINDS, OrderPreview, OrderRequest, OrderStatus, Overlap, Period, Person, RowReport,
-        SearchOutcome, has_rows,
+        MAX_DOCUMENT_BYTES, ORDER_KINDS, OrderPreview, OrderRecord, OrderRequest, OrderStatus, Overlap, Period, Person,
+        Repetition, RowReport, SearchOutcome, has_rows,
     },
     time::parse_time,
 };
@@ -95,6 +95,9 @@ pub struct ProposeOptions {
     /// Also freeze or hold accounts that no bank has registered, instead of reporting them as mistyped
     #[arg(long)]
     allow_unregistered: bool,
+    /// Execute the instruction of this earlier order once more, instead of returning that order
+    #[arg(long, value_name = "ORDER_ID")]
+    repeats: Option<OrderId>,
     /// Print the preview with the first 100 valid targets, and store nothing
     #[arg(long)]
     dry_run: bool,
@@ -144,6 +147,7 @@ impl ProposeOptions {
             allow_unregistered: self.allow_unregistered,
             is_urgent: self.terms.urgent,
             court_account: self.terms.court_account,
+            repeats: self.repeats,
             period: self
                 .first_day
                 .zip(self.last_day)
@@ -165,8 +169,12 @@ pub async fn submit_request(
     let progress = output.start_progress("Checking the targets", None);
     let preview = client.preview_order(&request).await?;
     let refusal = find_refusal(&request, &preview);
-    let order = if refusal.is_none() && !is_dry_run { Some(client.propose_order(&request).await?) } else { None };
+    let result = if refusal.is_none() && !is_dry_run { Some(client.propose_order(&request).await) } else { None };
     progress.finish_and_clear();
+    if let (Some(Err(_)), Some(repetition)) = (&result, &preview.repetition) {
+        output.print_notice(format_repetition(repetition));
+    }
+    let order = result.transpose()?;
 
     let mut text = format_preview(&preview);
     if let Some(summary) = &preview.rows {
@@ -174,8 +182,8 @@ pub async fn submit_request(
     } else if is_dry_run {
         text.extend(preview.first_targets.iter().map(|row| format!("Valid {}: {}\n", row.location, row.target)));
     }
-    if let Some(order) = order.as_ref().filter(|order| order.status != OrderStatus::Draft) {
-        text += &format!("Order {} has the same content, and its status is {}.", order.order_id, order.status);
+    if let Some(repetition) = &preview.repetition {
+        text += &format_repetition(repetition);
     } else if let Some(order) = &order {
         text += &format!(
             "Stored a draft. A checker sends it to the other banks with:\n  septet order approve {}",
@@ -184,6 +192,18 @@ pub async fn submit_request(
     }
     output.print(&serde_json::json!({ "order": order, "preview": preview }), text)?;
     refusal.map_or(Ok(()), |message| Err(ErrorCode::InvalidTargets.with_message(message).into()))
+}
+
+fn format_repetition(Repetition { order, last_order_id, .. }: &Repetition) -> String {
+    let OrderRecord { order_id, proposer, status, .. } = order;
+    let mut text =
+        format!("Nothing is stored: bank {proposer} has entered this as order {order_id}, whose status is {status}.");
+    if *status == OrderStatus::Draft {
+        text += &format!(" A checker sends it to the other banks with:\n  septet order approve {order_id}");
+    } else if order.batch_key.is_none() && order.kind != OrderKind::Unfreeze {
+        text += &format!("\nOnly if the court wants it to be executed once more, add --repeats {last_order_id}");
+    }
+    text
 }
 
 /// Returns why the console would not store `request`.

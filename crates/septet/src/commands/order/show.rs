@@ -86,6 +86,10 @@ pub fn format_detail(OrderDetail { order, banks, progress }: &OrderDetail) -> St
         ("Batch signed by", format_optional(order.batch_key)),
         ("Lifts", format_optional(order.lifts)),
         ("Lifted by", format_optional(order.lifted_by)),
+        (
+            "Executes again",
+            format_optional(order.repeats.map(|order_id| format!("the instruction of order {order_id}"))),
+        ),
         ("Maker", format_optional(order.maker.as_ref())),
         ("Checker", format_optional(order.checker.as_ref())),
         ("Withdrawal reason", format_optional(order.withdrawal_reason.as_ref())),

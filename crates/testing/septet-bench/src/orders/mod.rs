@@ -85,8 +85,10 @@ impl Run {
         targets: impl IntoIterator<Item = impl Display>,
     ) -> OrderRequest {
         let request = OrderRequest::new_sample(kind, &format!("benchmark-{}", event_index + 1), targets);
+        // A later run on the same ledger has another document, or the consoles would return this run's order.
+        let document = [&request.document[..], format!("Due at {} ms\n", request.deadline_ms).as_bytes()].concat();
         // With a fixed deadline, a repeated proposal has the same order id.
-        OrderRequest { approval_deadline_ms: Some(request.deadline_ms), ..request }
+        OrderRequest { document, approval_deadline_ms: Some(request.deadline_ms), ..request }
     }
 
     fn create_freeze_requests(&self, event_index: usize, ranks: Range<u32>, order_count: u32) -> Vec<OrderRequest> {

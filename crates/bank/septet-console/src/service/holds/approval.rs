@@ -6,19 +6,15 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use anyhow::ensure;
-use rusqlite::{Connection, OptionalExtension as _};
 use septet_crypto::{AccountId, Amount, OrderId};
 use septet_escrow::ResultPublicKey;
 use septet_evidence::holds::{RowStatus, SignedBatch, list_order_rows};
-use septet_ledger::{
-    HoldId, OrderAction, OrderKind, compute_revocation_id,
-    view::{FindOperations, GetInquiryId, OperationStatus},
-};
+use septet_ledger::{HoldId, OrderAction, OrderKind, view::GetInquiryId};
 use septet_messages::console::Proposal;
 use tokio::{task::block_in_place, time::Instant};
 
 use super::{
-    Holds,
+    Holds, RowConflicts,
     balances::{HeldAccount, HeldAccounts, MAX_BALANCE_WAIT},
 };
 use crate::{
@@ -26,7 +22,6 @@ use crate::{
     error::require,
     model::{CaughtAmount, OrderRecord, has_rows},
     service::order_store::load_order,
-    storage::{RowExt as _, query_rows},
 };
 
 /// Returns whether an approval of `order` needs [`Holds::check_orders`].
@@ -34,23 +29,9 @@ pub(crate) fn needs_check(order: &OrderRecord) -> bool {
     order.kind == OrderKind::Seize || order.batch_key.is_some()
 }
 
-/// Fails if `order` is a signed batch of which this bank has approved, or the ledger has, another order.
-///
-/// With [`Holds::check_orders`], a bank has at most one valid approval for a batch. Any two sets of five banks share an
-/// honest one, so no batch is executed twice.
-pub(crate) fn check_single_approval(connection: &Connection, order: &OrderRecord) -> Result<()> {
-    let sql = "SELECT order_id FROM order_states
-               WHERE document_hash = ? AND order_id != ? AND (sequence NOTNULL
-                   OR own_decision = 'approved' AND (is_open(status) OR status = 'approved'))
-               LIMIT 1";
-    if order.batch_key.is_none() {
-        return Ok(());
-    }
-    let keys = (order.document_hash.to_string(), order.order_id.to_string());
-    let other_id = connection.query_one(sql, keys, |row| row.parse_column::<OrderId>("order_id")).optional()?;
-    other_id.map_or(Ok(()), |other_id| {
-        Err(ErrorCode::Conflict.with_message(format_args!("order {other_id} already executes this signed batch")))
-    })
+/// Fails if a seizure would pay the debtor, which would release its hold.
+pub(super) fn check_court_account(account: AccountId, court_account: AccountId) -> Result<(), String> {
+    if account == court_account { Err("the court's account is the debtor's own account".into()) } else { Ok(()) }
 }
 
 /// Fails while a balance of `accounts` is not decrypted.
@@ -108,7 +89,9 @@ impl Holds {
             return Ok(());
         }
         let order = self.order_store.load_proposal(order_id)?.proposal.order;
-        let OrderAction::Seize { inquiry, rows, .. } = &order.action else { return Ok(()) };
+        let OrderAction::Seize { recipient, inquiry, rows } = &order.action else { return Ok(()) };
+        let result = rows.iter().try_for_each(|row| check_court_account(row.account, *recipient));
+        result.map_err(|cause| ErrorCode::InvalidTargets.with_message(cause))?;
         // Without the newest holds and balance orders, a valid row could be reported as invalid.
         self.ledger.confirm_current_ledger().await?;
         require!(
@@ -158,48 +141,22 @@ impl Holds {
         result.or_else(|error| if error.code == ErrorCode::InvalidTargets { Ok(()) } else { Err(error) })
     }
 
-    /// Returns whether this bank may approve each of `orders`.
-    pub async fn check_orders(self: &Arc<Self>, orders: &[OrderRecord]) -> HashMap<OrderId, Result<()>> {
-        let (deadline, mut results) = (Instant::now() + MAX_BALANCE_WAIT, HashMap::new());
+    /// Returns whether this bank may approve each of `orders`, provided that it has approved none of its conflicts.
+    pub async fn check_orders(self: &Arc<Self>, orders: &[OrderRecord]) -> HashMap<OrderId, Result<RowConflicts>> {
+        let (deadline, mut indexes, mut results) = (Instant::now() + MAX_BALANCE_WAIT, HashMap::new(), HashMap::new());
         for order in orders {
             let result = async {
                 self.check_seizure(order.order_id, deadline.saturating_duration_since(Instant::now())).await?;
-                let Some(batch_key) = order.batch_key else { return Ok(()) };
-                // Only a current ledger has the removal of a stolen key.
-                let block_time_ms = self.ledger.confirm_current_ledger().await?.time_ms;
-                self.ledger.check_court_key(&order.court, batch_key).await?;
-                self.check_earlier_approvals(order, block_time_ms).await
+                if let Some(batch_key) = order.batch_key {
+                    // Only a current ledger has the removal of a stolen key.
+                    self.ledger.confirm_current_ledger().await?;
+                    self.ledger.check_court_key(&order.court, batch_key).await?;
+                }
+                self.find_row_conflicts(order, &mut indexes).await
             };
             results.insert(order.order_id, result.await);
         }
         results
-    }
-
-    /// Fails while another order of the batch can commit with this bank's approval.
-    ///
-    /// A withdrawal counts only once the ledger has its revocation, which a faulty proposer can withhold.
-    async fn check_earlier_approvals(&self, order: &OrderRecord, block_time_ms: u64) -> Result<()> {
-        let sql = "SELECT * FROM orders WHERE document_hash = ? AND order_id != ? AND own_decision = 'approved'";
-        let keys = (order.document_hash.to_string(), order.order_id.to_string());
-        let approved_orders: Vec<(OrderId, _, u64)> = self.storage.records.read(|connection| {
-            query_rows(connection, sql, keys, |row| {
-                Ok((row.parse_column("order_id")?, row.get_bank("proposer")?, row.get("approval_deadline_ms")?))
-            })
-        })?;
-        for (other_id, proposer, deadline_ms) in approved_orders {
-            let revocation_id = compute_revocation_id(&self.genesis.get_ledger_id(), proposer, other_id);
-            let is_void = match self.ledger.query_ledger(FindOperations(vec![other_id.0, revocation_id])).await?[..] {
-                [OperationStatus::Absent, OperationStatus::Committed(_)] => true,
-                [OperationStatus::Absent, _] => deadline_ms < block_time_ms,
-                _ => false,
-            };
-            require!(
-                is_void,
-                Conflict,
-                "this bank has approved order {other_id} for the same signed batch, and the ledger has not revoked it"
-            );
-        }
-        Ok(())
     }
 
     /// Compares the rows of `proposal` with its `document`, and returns the signer's key if that is a signed batch.
@@ -214,6 +171,7 @@ impl Holds {
                 ensure!(has_own_case, "a row has another case than the order, whose document is no signed batch");
                 return Ok(None);
             }
+            ensure!(details.repeats.is_none(), "a signed batch executes once; ask the court for a new batch");
             let batch = SignedBatch::from_bytes(document)?.verify(&self.genesis)?;
             let expected = batch.match_order(order)?.0.iter().filter(|row| row.status == RowStatus::Excluded).count();
             let actual = details.list_report.excluded_row_count as usize;

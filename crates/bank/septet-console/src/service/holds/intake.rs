@@ -8,13 +8,23 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::Connection;
 use septet_crypto::{AccountId, OrderId, encode};
-use septet_evidence::holds::{HoldList, HoldTerms, RowCase, SignedBatch, VerifiedBatch};
+use septet_evidence::holds::{HoldList, HoldTerms, ListedRow, RowCase, SignedBatch, VerifiedBatch};
 use septet_ledger::{InquiryId, OrderAction, OrderKind};
 use tokio::task::block_in_place;
 
-use super::{Holds, approval::check_decrypted, balances::MAX_BALANCE_WAIT, to_input_error};
+use super::{
+    Holds,
+    approval::{check_court_account, check_decrypted},
+    balances::MAX_BALANCE_WAIT,
+    instructions::Instruction,
+    to_input_error,
+};
 use crate::{
-    ErrorCode, Result, error::require, model::OrderRequest, service::normalize_text, time::get_ledger_time_ms,
+    ErrorCode, Result,
+    error::require,
+    model::OrderRequest,
+    service::{normalize_text, orders::hash_document},
+    time::get_ledger_time_ms,
 };
 
 /// What only the proposer knows of a court's list.
@@ -40,6 +50,14 @@ impl ProposedList {
     }
 }
 
+/// The first order of a list all of whose valid rows have been ordered before.
+#[derive(Clone, Copy)]
+pub(crate) struct RowRepetition {
+    pub order_id: OrderId,
+    /// A value in which a row differs from the ordered one.
+    pub difference: Option<&'static str>,
+}
+
 /// The state of the ledger against which a seizure's amounts were checked.
 #[derive(Default)]
 struct SeizureBasis {
@@ -58,7 +76,12 @@ fn read_terms(request: &OrderRequest) -> Result<HoldTerms> {
 
 impl Holds {
     /// Reads and checks the list of a hold, lift or seizure. The console must have recorded the ledger's orders.
-    pub async fn read_rows(self: &Arc<Self>, request: &OrderRequest) -> Result<(OrderAction, HoldList)> {
+    ///
+    /// With a repetition, the action only serves the preview, and must not be stored.
+    pub async fn read_rows(
+        self: &Arc<Self>,
+        request: &OrderRequest,
+    ) -> Result<(OrderAction, HoldList, Option<RowRepetition>)> {
         let terms = read_terms(request)?;
         let case_number = normalize_text("the case number", &request.case_number, septet_ledger::MAX_CASE_TEXT_BYTES)?;
         let batch = self.read_batch(request).await?;
@@ -73,12 +96,37 @@ impl Holds {
             )),
             _ => Ok(()),
         });
+        let (document_hash, kind, repeats) = (hash_document(&request.document), request.kind, request.repeats);
+        let instruction = Instruction { document_hash, case_number: case_number.clone(), kind, repeats };
+        let ordered_rows = self.find_ordered_rows(&instruction).await?;
+        let find_ordered = |row: &ListedRow| ordered_rows.get(&(row.account, row.hold_id));
+        // An executed row has itself changed the ledger, so it would fail the checks below.
+        let repeated_rows = Vec::from_iter(list.rows.extract_if(.., |row| find_ordered(row).is_some()));
+        if let Some(ordered) = ordered_rows.values().next().filter(|_| batch.is_some()) {
+            list.retain_rows(|_| Err(format!("order {} has left this row of the signed batch out", ordered.order_id)));
+        }
         let mut basis = SeizureBasis::default();
         match terms {
             HoldTerms::Hold { .. } => self.check_new_holds(&mut list, request.allow_unregistered).await?,
             HoldTerms::LiftHold => self.check_lifts(&mut list).await?,
             HoldTerms::Seize { court_account } => basis = self.check_seizures(&mut list, court_account).await?,
         }
+        let has_new_rows = !list.rows.is_empty();
+        let mut repetition: Option<RowRepetition> = None;
+        list.rows.extend(repeated_rows);
+        list.retain_rows(|row| {
+            let Some(ordered) = find_ordered(row) else { return Ok(()) };
+            let order_id = ordered.order_id;
+            if has_new_rows {
+                return Err(format!("order {order_id} already executes this row"));
+            }
+            let difference = ordered.find_difference(terms, row).filter(|_| batch.is_none());
+            if repetition.is_none_or(|first| first.difference.is_none() && difference.is_some()) {
+                repetition = Some(RowRepetition { order_id, difference });
+            }
+            row.amount = row.amount.or(ordered.row.amount.filter(|_| kind == OrderKind::Seize));
+            Ok(())
+        });
         let rows = list.rows.iter().map(|row| {
             let case =
                 batch.as_ref().map_or_else(|| RowCase::from_public_case(&case_number), |batch| batch.derive_case(row));
@@ -86,7 +134,7 @@ impl Holds {
         });
         let action =
             terms.build_action(rows, basis.inquiry).ok_or_else(|| anyhow::anyhow!("a checked row lacks a value"))?;
-        Ok((action, list))
+        Ok((action, list, repetition))
     }
 
     /// Returns the request's document if it is a signed batch, whose key must be registered for its court.
@@ -140,6 +188,7 @@ impl Holds {
         let is_registered =
             self.ledger.query_accounts(&[court_account]).await?.iter().all(|status| status.is_registered);
         require!(is_registered, InvalidInput, "no bank has registered the court's account {court_account}");
+        list.retain_rows(|row| check_court_account(row.account, court_account));
         let mut accounts = self.query_holds(list.rows.iter().map(|row| row.account).collect()).await?;
         self.add_balances(&mut accounts, MAX_BALANCE_WAIT).await?;
         check_decrypted(&accounts)?;

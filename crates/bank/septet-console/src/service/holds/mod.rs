@@ -2,6 +2,7 @@
 
 mod approval;
 mod balances;
+mod instructions;
 mod intake;
 mod rows;
 
@@ -16,9 +17,10 @@ use tokio::sync::Notify;
 
 use self::rows::StoredRows;
 pub(crate) use self::{
-    approval::{check_single_approval, needs_check},
+    approval::needs_check,
     balances::{discard_balances, insert_inquiry},
-    intake::ProposedList,
+    instructions::{RowConflicts, check_single_approval, shares_instruction},
+    intake::{ProposedList, RowRepetition},
 };
 use crate::{
     ConsoleError, ErrorCode,

@@ -16,6 +16,7 @@ use tokio::task::block_in_place;
 
 use super::{
     Intake,
+    repetitions::{find_repeated_order, is_repeatable},
     targets::{TargetList, convert_reports},
 };
 use crate::{
@@ -27,7 +28,7 @@ use crate::{
     },
     service::{
         Officer, Permission,
-        holds::{ProposedList, check_single_approval},
+        holds::{ProposedList, RowRepetition},
         is_control_character,
         order_store::{OrderContent, compute_intake_hash, find_order, load_order, read_order},
         orders::{
@@ -58,7 +59,8 @@ pub(crate) struct PreparedOrder {
     locations: Vec<RowLocation>,
     proposed_list: Option<ProposedList>,
     /// Identifies an order that is entered again.
-    intake_hash: String,
+    pub(super) intake_hash: String,
+    pub(super) row_repetition: Option<RowRepetition>,
     has_explicit_approval_deadline: bool,
     has_explicit_time_of_service: bool,
 }
@@ -68,24 +70,32 @@ impl PreparedOrder {
         &self.content.signed_proposal.proposal
     }
 
+    pub fn get_order_id(&self) -> OrderId {
+        self.content.order_id
+    }
+
     /// Returns the valid targets in the order of the file.
     pub fn list_valid_rows(&self) -> impl Iterator<Item = TargetRow> {
         sort_by_location(&self.locations, &self.content.targets)
     }
 
-    /// Returns a detail in which `earlier_order`, which has the same intake hash, differs.
-    fn find_difference(&self, earlier_order: &OrderRecord) -> Option<&'static str> {
+    /// Returns a detail in which `earlier_order`, which has the same instruction, differs.
+    pub(super) fn find_difference(&self, earlier_order: &OrderRecord) -> Option<&'static str> {
         let Proposal { order, details, .. } = self.get_proposal();
         // `build_proposal` moves the approval deadline by a millisecond for each withdrawn order.
         let has_other_period = self.has_explicit_approval_deadline
             && earlier_order.approval_deadline_ms.abs_diff(order.approval_deadline_ms) >= 1000;
+        // Each bank is served at its own time.
+        let is_own = earlier_order.proposer == order.proposer;
+        let has_other_service = self.has_explicit_time_of_service && earlier_order.served_ms != details.served_ms;
         let differences = [
             ("legal basis", earlier_order.legal_basis != details.legal_basis),
             ("deadline", earlier_order.deadline_ms != details.deadline_ms),
-            ("time of service", self.has_explicit_time_of_service && earlier_order.served_ms != details.served_ms),
-            ("approval deadline", has_other_period),
+            ("time of service", is_own && has_other_service),
+            ("approval deadline", is_own && has_other_period),
         ];
-        differences.into_iter().find_map(|(name, is_different)| is_different.then_some(name))
+        let row_difference = self.row_repetition.and_then(|repetition| repetition.difference);
+        row_difference.or_else(|| differences.into_iter().find_map(|(name, is_different)| is_different.then_some(name)))
     }
 
     fn check_rows(&self, confirmations: ListConfirmations) -> Result<()> {
@@ -140,20 +150,6 @@ fn describe_ambiguities(ambiguities: &[RowReport]) -> Vec<String> {
     };
     let remainder = (!others.is_empty()).then(|| format!("further ambiguous rows: {}", others.len()));
     described.iter().map(describe_row).chain(remainder).collect()
-}
-
-/// Returns whether the same input makes a new order: `order` has no effect and never will, or disclosed past balances.
-fn is_repeatable(order: &OrderRecord) -> bool {
-    let has_disclosed_balances = order.kind == OrderKind::Balances && order.sequence.is_some();
-    let is_wholly_refused = order.refused_row_count == order.target_count;
-    order.lifted_by.is_some() || order.status.is_void() || has_disclosed_balances || is_wholly_refused
-}
-
-/// Returns this bank's order with the same case, document and action as `prepared`, unless it is repeatable.
-fn find_repeated_order(connection: &Connection, prepared: &PreparedOrder) -> Result<Option<OrderRecord>> {
-    let sql = "SELECT * FROM order_states WHERE intake_hash = ? OR order_id = ?";
-    let keys = [&prepared.intake_hash, &prepared.content.order_id.to_string()];
-    Ok(query_rows(connection, sql, keys, read_order)?.into_iter().find(|order| !is_repeatable(order)))
 }
 
 fn parse_unfreeze(target: &[u8]) -> Result<OrderAction> {
@@ -226,6 +222,7 @@ impl Intake {
     pub async fn preview_order(&self, officer: &Officer, request: &OrderRequest) -> Result<PreparedOrder> {
         let mut prepared = self.prepare_order(officer, request).await?;
         prepared.preview.overlaps = self.find_preview_overlaps(&prepared)?;
+        prepared.preview.repetition = self.find_repetition(&prepared)?;
         Ok(prepared)
     }
 
@@ -234,18 +231,13 @@ impl Intake {
         self.order_store.find_overlaps(&prepared.content.targets, prepared.get_proposal().order.document_hash, None)
     }
 
-    /// Returns whether this bank has already entered exactly `prepared`.
-    pub fn is_repeated_order(&self, prepared: &PreparedOrder) -> Result<bool> {
-        let earlier_order = self.storage.records.read(|connection| find_repeated_order(connection, prepared))?;
-        Ok(earlier_order.is_some_and(|earlier_order| prepared.find_difference(&earlier_order).is_none()))
-    }
-
     /// Checks `request` against the ledger. Invalid rows are part of the preview, not an error.
     pub async fn prepare_order(&self, officer: &Officer, request: &OrderRequest) -> Result<PreparedOrder> {
         officer.check_permission(Permission::EnterOrders)?;
         check_request(request)?;
+        self.check_repeated_id(request)?;
         let person = self.salt_person(request)?;
-        let (action, targets) = self.read_action(request, person.as_ref()).await?;
+        let (action, targets, row_repetition) = self.read_action(request, person.as_ref()).await?;
         let ambiguities = convert_reports(targets.ambiguities);
         let list_report = ListReport {
             excluded_row_count: targets.invalid_rows.len() as u32,
@@ -272,6 +264,7 @@ impl Intake {
             targets_hash: hash_value("septet/console/target-list/v1", &targets.labels),
             unregistered_count: targets.unregistered_count,
             overlaps: Page { items: Vec::new(), total_count: 0 },
+            repetition: None,
             first_targets: sort_by_location(&targets.locations, &targets.labels).take(MAX_PREVIEWED_TARGETS).collect(),
             invalid_rows: convert_reports(targets.invalid_rows),
             duplicate_rows: convert_reports(targets.duplicate_rows),
@@ -286,6 +279,7 @@ impl Intake {
             preview,
             locations: targets.locations,
             intake_hash,
+            row_repetition,
             has_explicit_approval_deadline: request.approval_deadline_ms.is_some(),
             has_explicit_time_of_service: request.served_ms.is_some(),
             content: OrderContent {
@@ -317,7 +311,7 @@ impl Intake {
         &self,
         request: &OrderRequest,
         person: Option<&SaltedPerson>,
-    ) -> Result<(OrderAction, TargetList)> {
+    ) -> Result<(OrderAction, TargetList, Option<RowRepetition>)> {
         let recipients = Recipients { banks: request.recipient_banks.clone(), court_key: request.court_key };
         let limit = match request.kind {
             OrderKind::FindPerson => {
@@ -325,16 +319,16 @@ impl Intake {
                     ErrorCode::InvalidInput.with_message("a find_person order needs a person, and takes no targets")
                 })?;
                 let action = OrderAction::FindPerson { commitment: person.compute_commitment(), recipients };
-                return Ok((action, TargetList::default()));
+                return Ok((action, TargetList::default(), None));
             }
-            OrderKind::Unfreeze => return Ok((parse_unfreeze(&request.targets)?, TargetList::default())),
+            OrderKind::Unfreeze => return Ok((parse_unfreeze(&request.targets)?, TargetList::default(), None)),
             OrderKind::Freeze => MAX_FREEZE_ACCOUNTS,
             OrderKind::Reveal | OrderKind::Identify => MAX_DISCLOSURE_TARGETS,
             OrderKind::Balances => MAX_BALANCE_ACCOUNTS,
             OrderKind::Hold | OrderKind::LiftHold | OrderKind::Seize => {
                 self.orders.wait_for_synchronization().await?;
-                let (action, list) = self.holds.read_rows(request).await?;
-                return Ok((action, TargetList::from_rows(list)));
+                let (action, list, repetition) = self.holds.read_rows(request).await?;
+                return Ok((action, TargetList::from_rows(list), repetition));
             }
             OrderKind::Statement => MAX_STATEMENT_ACCOUNTS,
         };
@@ -349,9 +343,13 @@ impl Intake {
         self.check_targets(request, &mut targets).await?;
         if let Some(Period { start_ms, end_ms }) = request.period {
             let accounts = select_accounts(&targets.labels).collect();
-            return Ok((OrderAction::Statement(StatementScope { accounts, start_ms, end_ms, recipients }), targets));
+            return Ok((
+                OrderAction::Statement(StatementScope { accounts, start_ms, end_ms, recipients }),
+                targets,
+                None,
+            ));
         }
-        Ok((build_action(request.kind, &targets.labels, &targets.resolved_targets, recipients), targets))
+        Ok((build_action(request.kind, &targets.labels, &targets.resolved_targets, recipients), targets, None))
     }
 
     async fn check_active_freeze(&self, freeze_order_id: OrderId) -> Result<()> {
@@ -390,6 +388,7 @@ impl Intake {
                 action,
             },
             details: IntakeDetails {
+                repeats: request.repeats,
                 legal_basis: request.legal_basis.clone(),
                 served_ms: request.served_ms.unwrap_or(now_ms),
                 deadline_ms: request.deadline_ms,
@@ -438,6 +437,12 @@ impl Intake {
         let new_id = prepared.content.order_id;
         let is_new = self.storage.records.read(|connection| find_order(connection, new_id))?.is_none();
         require!(is_new, Conflict, "the order of this preview has ended; enter the order again");
+        let repeated_order = self.storage.records.read(|connection| find_repeated_order(connection, prepared))?;
+        require!(
+            prepared.row_repetition.is_none() && repeated_order.is_none_or(|order| order.order_id == order_id),
+            Conflict,
+            "another order has the content of this correction; enter the order again"
+        );
         self.orders.withdraw_order(officer, order_id, &format_replacement_reason(new_id)).await.map_err(|error| {
             let advice = if error.code == ErrorCode::Unavailable { ", so send this form again later" } else { "" };
             error.code.with_message(format_args!("the correction is not stored{advice}: {}", error.message))
@@ -454,7 +459,7 @@ impl Intake {
 
     /// Stores `prepared` as a draft that `officer` has reviewed.
     ///
-    /// If this bank has already entered the same case, document and action, it returns that order instead.
+    /// If any bank has already entered the same instruction, it returns that order instead.
     pub fn store_draft(
         self: &Arc<Self>,
         officer: &Officer,
@@ -467,7 +472,8 @@ impl Intake {
             prepared;
         let order_id = content.order_id;
         let find_earlier_order = |connection: &Connection| find_repeated_order(connection, prepared);
-        let is_new = self.storage.records.read(find_earlier_order)?.is_none()
+        let is_new = prepared.row_repetition.is_none()
+            && self.storage.records.read(find_earlier_order)?.is_none()
             && self.storage.records.read(|connection| find_order(connection, order_id))?.is_none();
         if is_new {
             self.order_store.store_content(content, true)?;
@@ -477,8 +483,12 @@ impl Intake {
             if let Some(earlier_order) = find_earlier_order(connection)? {
                 if let Some(name) = prepared.find_difference(&earlier_order) {
                     let earlier_id = earlier_order.order_id;
-                    let message =
-                        format!("order {earlier_id} has the same content with another {name}; withdraw it first");
+                    let advice = if earlier_order.is_open() {
+                        "its proposer must withdraw it first"
+                    } else {
+                        "only a deliberate repetition executes it again"
+                    };
+                    let message = format!("order {earlier_id} has the same content with another {name}; {advice}");
                     return Err(ErrorCode::Conflict.with_message(message));
                 }
                 return Ok(earlier_order);
@@ -491,10 +501,10 @@ impl Intake {
             if let Some(RowReport { location, cause, .. }) = ambiguities.first() {
                 detail += &format!(", accepted ambiguities: {} ({location}: {cause})", ambiguities.len());
             }
+            detail.extend(prepared.get_proposal().details.repeats.map(|earlier_id| format!(", repeats {earlier_id}")));
             self.audit_log.log_officer_action(connection, officer, "enter_order", order_id, detail)?;
             prepared.proposed_list.iter().try_for_each(|list| list.insert_list(connection, order_id))?;
-            let order = load_order(connection, order_id)?;
-            check_single_approval(connection, &order).map(|()| order)
+            load_order(connection, order_id)
         })?;
         if order.kind == OrderKind::Seize {
             self.holds.start_seizure_check(order.order_id);

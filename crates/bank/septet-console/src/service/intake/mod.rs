@@ -1,6 +1,7 @@
 //! The entry of orders by this bank's makers.
 
 mod drafts;
+mod repetitions;
 mod saved_inputs;
 mod targets;
 

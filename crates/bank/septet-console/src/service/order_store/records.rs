@@ -43,6 +43,7 @@ pub(crate) fn read_order(row: &Row<'_>) -> rusqlite::Result<OrderRecord> {
         recipients: row.decode_optional("recipients")?,
         lifts: row.parse_optional("lifts")?,
         lifted_by: row.parse_optional("lifted_by")?,
+        repeats: row.parse_optional("repeats")?,
         maker: row.get("maker")?,
         checker: row.get("checker")?,
         own_decision: row.parse_optional("own_decision")?,
@@ -78,7 +79,7 @@ pub(crate) struct OrderContent {
     pub batch_key: Option<ResultPublicKey>,
 }
 
-/// Returns the hash that identifies an order when its proposer enters it again.
+/// Returns the hash that identifies an order when any bank enters it again.
 pub(crate) fn compute_intake_hash(Order { case, document_hash, action, .. }: &Order) -> String {
     hash_value("septet/console/intake/v1", &(case, document_hash, action)).to_string()
 }
@@ -138,13 +139,13 @@ impl OrderStore {
         target_error: Option<&str>,
     ) -> Result<()> {
         let Proposal { order, details, person } = &content.signed_proposal.proposal;
-        let IntakeDetails { legal_basis, served_ms, deadline_ms, document_name, list_report } = details;
+        let IntakeDetails { repeats, legal_basis, served_ms, deadline_ms, document_name, list_report } = details;
         self.insert_order(connection, content.order_id, order, *served_ms)?;
         let search_text = format!("{} {} {legal_basis}", order.case.court, order.case.case_number).to_lowercase();
         let mut statement = connection.prepare_cached(
             "UPDATE orders
              SET legal_basis = ?, served_ms = ?, deadline_ms = ?, document_name = ?, excluded_row_count = ?,
-                 target_error = ?, search_text = ?, intake_hash = ?, batch_key = ?, person = ?
+                 target_error = ?, search_text = ?, intake_hash = ?, batch_key = ?, person = ?, repeats = ?
              WHERE order_id = ?",
         )?;
         statement.execute((
@@ -155,9 +156,10 @@ impl OrderStore {
             list_report.excluded_row_count,
             target_error,
             search_text,
-            (order.proposer == self.bank).then(|| compute_intake_hash(order)),
+            compute_intake_hash(order),
             content.batch_key.map(|key| key.to_string()),
             person.as_ref().map(|salted| encode(&salted.person)),
+            repeats.map(|order_id| order_id.to_string()),
             content.order_id.to_string(),
         ))?;
         end_redundant_lifts(connection, content.order_id)

@@ -157,6 +157,8 @@ impl Orders {
     async fn read_ledger(self: &Arc<Self>, cursor: &mut LedgerCursor) -> Result<()> {
         let checkpoint = self.ledger.refresh_ledger_status().await?;
         let approval_keys = self.ledger.get_approval_keys();
+        // An order leaves its queue for the list of orders, so this sequence of queries misses none.
+        self.record_queued_orders().await?;
         let summaries = self.ledger.query_ledger(ListOrders { first_index: cursor.order_count }).await?;
         for chunk in summaries.chunks(COMMITS_PER_TRANSACTION) {
             let mut new_ids = Vec::new();

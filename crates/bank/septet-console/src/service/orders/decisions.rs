@@ -1,13 +1,19 @@
 //! This bank's reviews, approvals, rejections and withdrawals, and the tally of all banks' statements.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
-use rusqlite::{Connection, Row};
-use septet_crypto::{BankId, OrderId, SigningKey};
-use septet_ledger::Order;
+use rusqlite::Connection;
+use septet_crypto::{BankId, OrderId, QUORUM, SigningKey};
+use septet_ledger::{AccountEffect, Order};
 use septet_messages::console::{Statement, StatementKind};
 
-use super::{Orders, jobs::Job, proposal::check_approval_deadline, revocation::create_late_withdrawal_error};
+use super::{
+    Orders, jobs::Job, lifts::format_kinds, proposal::check_approval_deadline, revocation::create_late_withdrawal_error,
+};
 use crate::{
     ErrorCode, Result,
     error::require,
@@ -16,7 +22,7 @@ use crate::{
     },
     service::{
         Officer, Permission,
-        holds::{check_single_approval, needs_check},
+        holds::{RowConflicts, check_single_approval, needs_check, shares_instruction},
         ledger::INTERACTIVE_QUERY_TIMEOUT,
         normalize_text,
         order_store::{find_order, load_order},
@@ -75,21 +81,23 @@ fn check_open(order: &OrderRecord) -> Result<()> {
 
 impl Orders {
     /// Updates an order's counts from the stored statements, and returns the order if this bank has it.
+    ///
+    /// A queued order has a quorum and no withdrawal, even if this console lacks an approval under a replaced key.
     pub(super) fn tally_statements(&self, connection: &Connection, order_id: OrderId) -> Result<Option<OrderRecord>> {
         let mut update = connection.prepare_cached(
             "UPDATE orders SET (approval_count, rejection_count, own_decision, withdrawal_reason) = (
                  SELECT
-                     count(approval),
+                     max(count(approval), is_queued * ?3),
                      count(rejection_reason) FILTER (WHERE approval IS NULL),
                      max(CASE WHEN approval NOTNULL THEN 'approved' WHEN rejection_reason NOTNULL THEN 'rejected' END)
                          FILTER (WHERE bank = ?2),
-                     max(statements.withdrawal_reason) FILTER (WHERE bank = proposer)
+                     max(statements.withdrawal_reason) FILTER (WHERE bank = proposer AND NOT is_queued)
                  FROM statements WHERE order_id = ?1
              ), is_draft = is_draft AND NOT EXISTS (
                  SELECT 1 FROM statements WHERE order_id = ?1 AND bank = ?2 AND approval NOTNULL
              ) WHERE order_id = ?1",
         )?;
-        update.execute((order_id.to_string(), self.bank.get()))?;
+        update.execute((order_id.to_string(), self.bank.get(), QUORUM))?;
         find_order(connection, order_id)
     }
 
@@ -112,28 +120,35 @@ impl Orders {
         let read_key = || (officer.role == OfficerRole::Checker).then(|| self.ledger.read_approval_key()).transpose();
         let approval_key = read_key()?;
         let mut outcomes = Vec::from_iter(order_ids.iter().map(|&order_id| ApprovalOutcome { order_id, error: None }));
-        // Lifts come last, so that none is submitted before a freeze of the same request has its approval.
-        let sql = "SELECT order_id, lifts FROM orders WHERE lifts NOTNULL AND sequence IS NULL";
-        let read_lift = |row: &Row<'_>| Ok((row.parse_column("order_id")?, row.parse_column("lifts")?));
-        let mut lifts: HashMap<OrderId, OrderId> =
-            HashMap::from_iter(self.storage.records.read(|connection| query_rows(connection, sql, (), read_lift))?);
-        lifts.retain(|lift_id, _| approval_key.is_some() && order_ids.contains(lift_id));
-        // Seizures and batches do too, so that their checks delay no other order.
+        // Releases come last, so that none is submitted before a restriction of the same request has its approval.
+        let sql = "SELECT order_id FROM orders WHERE sequence IS NULL AND kind IN (SELECT value FROM json_each(?))
+                       AND NOT is_queued";
+        let kinds = [format_kinds(AccountEffect::Release)];
+        let read_ids = |connection: &Connection| query_rows(connection, sql, kinds, |row| row.parse_column("order_id"));
+        let mut lift_ids = BTreeSet::from_iter(self.storage.records.read(read_ids)?);
+        lift_ids.retain(|lift_id| approval_key.is_some() && order_ids.contains(lift_id));
+        // Orders whose rows need a check follow the others, so that their checks delay none of those.
         let unchecked_orders = self.list_unchecked_orders(order_ids)?;
-        let (mut late_outcomes, mut other_outcomes): (Vec<_>, Vec<_>) = outcomes.iter_mut().partition(|outcome| {
-            lifts.contains_key(&outcome.order_id)
-                || unchecked_orders.iter().any(|order| order.order_id == outcome.order_id)
-        });
+        let (mut lift_outcomes, other_outcomes): (Vec<_>, Vec<_>) =
+            outcomes.iter_mut().partition(|outcome| lift_ids.contains(&outcome.order_id));
+        let (mut unchecked_outcomes, mut other_outcomes): (Vec<_>, Vec<_>) = other_outcomes
+            .into_iter()
+            .partition(|outcome| unchecked_orders.iter().any(|order| order.order_id == outcome.order_id));
         self.store_approvals(officer, approval_key.as_ref(), &mut other_outcomes, &HashMap::new())?;
         if !unchecked_orders.is_empty() {
             // An unrecorded balance order would make a valid seizure fail its check. Each check reports a stale ledger.
             let _ = self.wait_for_synchronization().await;
         }
         let mut checks = self.holds.check_orders(&unchecked_orders).await;
-        checks.extend(self.find_blocked_lifts(&lifts).await.into_iter().map(|(lift_id, error)| (lift_id, Err(error))));
-        // The bank may have replaced its key during that wait.
-        let approval_key = if late_outcomes.is_empty() { approval_key } else { read_key()? };
-        self.store_approvals(officer, approval_key.as_ref(), &mut late_outcomes, &checks)?;
+        // The bank may replace its key during either wait.
+        if !unchecked_outcomes.is_empty() {
+            self.store_approvals(officer, read_key()?.as_ref(), &mut unchecked_outcomes, &checks)?;
+        }
+        if !lift_outcomes.is_empty() {
+            let errors = self.find_blocked_lifts(&lift_ids).await;
+            checks.extend(errors.into_iter().map(|(lift_id, error)| (lift_id, Err(error))));
+            self.store_approvals(officer, read_key()?.as_ref(), &mut lift_outcomes, &checks)?;
+        }
         Ok(outcomes)
     }
 
@@ -142,13 +157,14 @@ impl Orders {
         self.storage.records.read(|connection| {
             let mut orders = Vec::new();
             for &order_id in order_ids {
-                let is_unchecked = |order: &OrderRecord| {
-                    needs_check(order)
-                        && order.is_open()
-                        && order.own_decision != Some(Decision::Approved)
-                        && order.target_error.is_none()
+                let is_approvable = |order: &OrderRecord| {
+                    order.is_open() && order.own_decision != Some(Decision::Approved) && order.target_error.is_none()
                 };
-                orders.extend(find_order(connection, order_id)?.filter(is_unchecked));
+                if let Some(order) = find_order(connection, order_id)?.filter(is_approvable)
+                    && (needs_check(&order) || shares_instruction(connection, &order)?)
+                {
+                    orders.push(order);
+                }
             }
             Ok(orders)
         })
@@ -160,7 +176,7 @@ impl Orders {
         officer: &Officer,
         approval_key: Option<&SigningKey>,
         outcomes: &mut [&mut ApprovalOutcome],
-        checks: &HashMap<OrderId, Result<()>>,
+        checks: &HashMap<OrderId, Result<RowConflicts>>,
     ) -> Result<()> {
         for chunk in outcomes.chunks_mut(APPROVALS_PER_TRANSACTION) {
             let mut approved_ids = Vec::new();
@@ -189,7 +205,7 @@ impl Orders {
         officer: &Officer,
         approval_key: Option<&SigningKey>,
         order_id: OrderId,
-        checks: &HashMap<OrderId, Result<()>>,
+        checks: &HashMap<OrderId, Result<RowConflicts>>,
     ) -> Result<OrderStatus> {
         if approval_key.is_some() {
             self.remove_own_void_approval(connection, order_id)?;
@@ -208,8 +224,8 @@ impl Orders {
             Unavailable,
             "the order has changed during the request, so its rows are not checked; repeat the request"
         );
-        checks.get(&order_id).cloned().transpose()?;
-        check_single_approval(connection, &order)?;
+        let conflicts = checks.get(&order_id).cloned().transpose()?.unwrap_or_default();
+        check_single_approval(connection, &order, &conflicts)?;
         let Some(approval_key) = approval_key else {
             connection
                 .prepare_cached("UPDATE orders SET maker = coalesce(maker, ?) WHERE order_id = ?")?
@@ -322,14 +338,15 @@ impl Orders {
             "only {}, the proposer, may withdraw the order",
             self.banks.get_bank_name(order.proposer)
         );
-        let sql = "SELECT NOT is_draft FROM orders WHERE order_id = ?";
-        let is_published: bool = connection.prepare_cached(sql)?.query_one([order_id.to_string()], |row| row.get(0))?;
+        let sql = "SELECT NOT is_draft, is_queued FROM orders WHERE order_id = ?";
+        let (is_published, is_queued): (bool, bool) =
+            connection.prepare_cached(sql)?.query_one([order_id.to_string()], |row| row.try_into())?;
         require!(
             !is_published || officer.role == OfficerRole::Checker,
             Forbidden,
             "only a checker may withdraw an order that the other banks have received"
         );
-        if order.sequence.is_some() {
+        if order.sequence.is_some() || is_queued {
             return Err(create_late_withdrawal_error());
         }
         if order.status == OrderStatus::Withdrawn {

@@ -7,7 +7,9 @@ mod feed;
 mod feed_service;
 mod jobs;
 mod lifts;
+mod lost_orders;
 mod proposal;
+mod queued_orders;
 mod revocation;
 mod submission;
 mod void_approvals;
@@ -18,10 +20,10 @@ use futures::FutureExt as _;
 use parking_lot::Mutex;
 use septet_config::BankDirectory;
 use septet_crypto::{BANK_COUNT, BankId, OrderId, SigningKey};
-use septet_ledger::{Genesis, Rejection};
+use septet_ledger::Genesis;
 use tokio::sync::{Notify, watch};
 
-use self::commit::Synchronization;
+use self::{commit::Synchronization, lifts::FeedReading};
 pub(crate) use self::{
     decisions::clear_open_reviews,
     proposal::{
@@ -59,13 +61,16 @@ pub(crate) struct Orders {
     holds: Arc<Holds>,
     results: Arc<Results>,
     synchronization: watch::Sender<Option<Synchronization>>,
-    /// The approved orders that the ledger refuses for a temporary cause.
-    deferrals: Mutex<HashMap<OrderId, Rejection>>,
+    /// The approved orders that wait for a temporary cause, each with that cause.
+    deferrals: Mutex<HashMap<OrderId, String>>,
+    feed_reading: tokio::sync::Mutex<Option<FeedReading>>,
     /// For each bank, wakes the consoles that wait for its statements.
     feeds_extended: [Notify; BANK_COUNT],
     /// One queue per bank, so that a bank that stalls its downloads delays no other bank's orders.
     download_jobs: [JobQueue<Self, (OrderId, BankId)>; BANK_COUNT],
     submission_jobs: JobQueue<Self, OrderId>,
+    /// Releases have their own queue, so that their wait for the feeds delays no other order.
+    release_jobs: JobQueue<Self, OrderId>,
     revocation_jobs: JobQueue<Self, OrderId>,
 }
 
@@ -96,6 +101,7 @@ impl Orders {
             results: results.clone(),
             synchronization: Default::default(),
             deferrals: Default::default(),
+            feed_reading: Default::default(),
             feeds_extended: Default::default(),
             download_jobs: std::array::from_fn(|_| {
                 JobQueue::new(&environment.tasks, "download_order", 4, |orders: &Arc<Self>, (id, bank)| {
@@ -103,6 +109,9 @@ impl Orders {
                 })
             }),
             submission_jobs: JobQueue::new(&environment.tasks, "submit_order", 256, |orders: &Arc<Self>, id| {
+                orders.dispatch_submission(id).boxed()
+            }),
+            release_jobs: JobQueue::new(&environment.tasks, "submit_order", 256, |orders: &Arc<Self>, id| {
                 orders.submit_order(id).boxed()
             }),
             revocation_jobs: JobQueue::new(&environment.tasks, "revoke_order", 64, |orders: &Arc<Self>, id| {

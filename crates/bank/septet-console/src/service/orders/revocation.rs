@@ -112,7 +112,11 @@ impl Orders {
         let operation = self.ledger.sign_action(BankAction::RevokeOrder(order_id))?;
         match self.ledger.workers.submit_operation(operation, SUBMIT_TIMEOUT).await {
             Ok(_) => Ok(()),
-            Err(SubmitError::Rejected(Rejection::CommittedOrder)) => Err(create_late_withdrawal_error()),
+            Err(SubmitError::Rejected(Rejection::CommittedOrder)) => {
+                // After a failure, `follow_ledger` records it.
+                let _ = self.record_queued_orders().await;
+                Err(create_late_withdrawal_error())
+            }
             Err(error) => Err(ErrorCode::Unavailable.with_message(format_args!(
                 "the withdrawal is stored, and is final once the ledger records it; the console keeps submitting it; \
                  {error}"

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use rusqlite::Connection;
 use septet_crypto::{OrderId, Signature};
 use septet_ledger::{
-    ApprovedOrder, Operation, OrderAction, Rejection,
+    AccountEffect, ApprovedOrder, Operation, Order, Rejection,
     view::{FindOperations, GetCourtKeys, OperationStatus},
 };
 use septet_link::EncodedRequest;
@@ -17,6 +17,7 @@ use crate::{
     model::OrderStatus,
     service::order_store::load_order,
     storage::{RowExt as _, query_rows},
+    time::get_block_time_ms,
 };
 
 const WORKER_HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -53,6 +54,28 @@ impl Orders {
         Ok(self.ledger.query_ledger(FindOperations(vec![order_id.0])).await? != [OperationStatus::Absent])
     }
 
+    /// Submits the order, or passes it to the queue of releases.
+    pub(super) async fn dispatch_submission(self: &Arc<Self>, order_id: OrderId) -> Result<()> {
+        let kind = self.storage.records.read(|connection| load_order(connection, order_id))?.kind;
+        if kind.get_account_effect() == Some(AccountEffect::Release) {
+            self.release_jobs.start_job(self, order_id);
+            return Ok(());
+        }
+        self.submit_order(order_id).await
+    }
+
+    /// Fails while the order must wait for another one. An expired order need not, because the ledger rejects it.
+    async fn check_predecessors(&self, order_id: OrderId, order: &Order) -> Result<()> {
+        if order.approval_deadline_ms < get_block_time_ms() {
+            return Ok(());
+        }
+        self.check_lost_predecessors(order_id, order).await?;
+        if order.get_kind().get_account_effect() == Some(AccountEffect::Release) {
+            self.check_lift_submission(order_id).await?;
+        }
+        Ok(())
+    }
+
     /// Returns once the ledger has accepted or refused the order. After a temporary refusal the job starts again later.
     pub(super) async fn submit_order(self: &Arc<Self>, order_id: OrderId) -> Result<()> {
         let mut deferral = None;
@@ -60,9 +83,8 @@ impl Orders {
             self.ledger.refresh_ledger_status().await?;
             self.remove_void_approvals(Some(order_id)).await?;
             if let Some(order) = self.assemble_order(order_id)? {
-                if let OrderAction::Unfreeze { freeze_order_id } = order.content.action {
-                    self.check_lift_submission(freeze_order_id).await?;
-                }
+                let result = self.check_predecessors(order_id, &order.content).await;
+                result.inspect_err(|error| _ = self.deferrals.lock().insert(order_id, error.message.clone()))?;
                 let delay = MIN_DEFERRAL + DEFERRAL_PER_BYTE * borsh::object_length(&order)? as u32;
                 deferral =
                     self.send_order(order_id, order).await?.inspect(|_| self.schedule_submission(order_id, delay));
@@ -70,7 +92,7 @@ impl Orders {
         }
         let mut deferrals = self.deferrals.lock();
         deferrals.remove(&order_id);
-        deferrals.extend(deferral.map(|rejection| (order_id, rejection)));
+        deferrals.extend(deferral.map(|rejection| (order_id, rejection.to_string())));
         Ok(())
     }
 
@@ -113,7 +135,8 @@ impl Orders {
     }
 
     fn record_failure(&self, order_id: OrderId, cause: &str) -> Result<()> {
-        let sql = "UPDATE orders SET ledger_rejection = ? WHERE order_id = ? AND unexpired_status = 'approved'";
+        let sql = "UPDATE orders SET ledger_rejection = ?
+                   WHERE order_id = ? AND unexpired_status = 'approved' AND NOT is_queued";
         self.storage.records.write(|connection| Ok(connection.execute(sql, (cause, order_id.to_string())).map(drop)?))
     }
 
@@ -135,8 +158,8 @@ impl Orders {
         }))
     }
 
-    /// Returns why the ledger refuses an approved order for now, if it does.
+    /// Returns why an approved order waits, if the ledger has not accepted it.
     pub fn describe_deferral(&self, order_id: OrderId) -> Option<String> {
-        self.deferrals.lock().get(&order_id).map(ToString::to_string)
+        self.deferrals.lock().get(&order_id).cloned()
     }
 }

@@ -26,7 +26,8 @@ impl Orders {
     pub(super) async fn remove_void_approvals(&self, order_id: Option<OrderId>) -> Result<()> {
         let sql = "SELECT order_id, bank, approval FROM statements WHERE order_id = ?1 AND approval NOTNULL
                    UNION ALL SELECT order_id, bank, approval FROM orders JOIN statements USING (order_id)
-                   WHERE ?1 IS NULL AND approval NOTNULL AND sequence IS NULL AND approval_deadline_ms >= ?2";
+                   WHERE ?1 IS NULL AND approval NOTNULL AND sequence IS NULL AND NOT is_queued
+                       AND approval_deadline_ms >= ?2";
         let is_void = |(order_id, bank, signature): &(OrderId, BankId, Signature)| {
             !self.is_valid_approval(*bank, *order_id, signature)
         };
@@ -41,6 +42,7 @@ impl Orders {
         }
         // A ledger that is behind lacks the key of a valid approval, and no feed would repeat that approval.
         self.ledger.wait_for_current_ledger().await?;
+        self.record_queued_orders().await?;
         self.storage.records.write(|connection| {
             for (order_id, bank, signature) in approvals.into_iter().filter(is_void) {
                 self.remove_approval(connection, order_id, bank, signature)?;
@@ -57,7 +59,7 @@ impl Orders {
         }
     }
 
-    /// Returns the stored approval of `bank` if it is invalid under the bank's key and `order_id` is not committed.
+    /// Returns the stored approval of `bank` if it is invalid under the bank's key and the ledger has not accepted `order_id`.
     pub(super) fn find_void_approval(
         &self,
         connection: &Connection,
@@ -65,13 +67,13 @@ impl Orders {
         bank: BankId,
     ) -> Result<Option<Signature>> {
         let sql = "SELECT approval FROM statements LEFT JOIN orders USING (order_id)
-                   WHERE order_id = ? AND bank = ? AND approval NOTNULL AND sequence IS NULL";
+                   WHERE order_id = ? AND bank = ? AND approval NOTNULL AND sequence IS NULL AND is_queued IS NOT TRUE";
         let mut approvals =
             query_rows(connection, sql, (order_id.to_string(), bank.get()), |row| row.get(0).map(Signature))?;
         Ok(approvals.pop().filter(|signature| !self.is_valid_approval(bank, order_id, signature)))
     }
 
-    /// A committed order keeps its approvals, which were valid at its block. A rejection by `bank` is kept, because it
+    /// A committed or queued order keeps its approvals, which the ledger has accepted. A rejection by `bank` is kept, because it
     /// may be newer than the approval.
     fn remove_approval(
         &self,
@@ -82,7 +84,7 @@ impl Orders {
     ) -> Result<()> {
         let sql = "UPDATE statements SET approval = NULL
                    WHERE order_id = ?1 AND bank = ?2 AND approval = ?3
-                       AND (SELECT sequence FROM orders WHERE order_id = ?1) IS NULL";
+                       AND NOT EXISTS (SELECT 1 FROM orders WHERE order_id = ?1 AND (sequence NOTNULL OR is_queued))";
         let row_count = connection.prepare_cached(sql)?.execute((order_id.to_string(), bank.get(), signature.0))?;
         if row_count > 0 && bank == self.bank {
             clear_restored_review(connection, order_id)?;

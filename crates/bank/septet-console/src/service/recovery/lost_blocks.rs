@@ -62,6 +62,7 @@ impl Reconciler {
             self.discard_payouts(connection, &lost_withdrawals, first_sequence)?;
             operations.iter().try_for_each(|(&id, &sequence)| self.correct_operation(connection, id, sequence))?;
             orders.keys().try_for_each(|&order_id| self.reopen_order(connection, OrderId(order_id)))?;
+            self.orders.reset_queued_orders(connection)?;
             discard_balances(connection, first_sequence)?;
             // Another database can anchor an overlapping period before the lost anchor is submitted again.
             let sql = "UPDATE payout_files SET needs_anchor = TRUE, sequence = NULL WHERE sequence >= ?";
@@ -216,7 +217,8 @@ impl Reconciler {
     fn reopen_order(&self, connection: &Connection, order_id: OrderId) -> Result<()> {
         let order_id = order_id.to_string();
         for sql in [
-            "UPDATE orders SET sequence = NULL, committed_ms = NULL, final_progress = NULL, refused_row_count = 0
+            "UPDATE orders SET lost_sequence = sequence, sequence = NULL, committed_ms = NULL,
+                 final_progress = NULL, refused_row_count = 0
              WHERE order_id = ?",
             "UPDATE orders SET lifted_by = NULL WHERE order_id = (SELECT lifts FROM orders WHERE order_id = ?)",
         ] {

@@ -30,7 +30,7 @@ use crate::{
     ErrorCode, Result,
     error::require,
     http::{MAX_UPLOAD_BYTES, Path},
-    model::has_result,
+    model::{OrderStatus, Repetition, has_result},
     service::{
         Console, Permission,
         intake::{ListConfirmations, PreparedOrder},
@@ -48,6 +48,7 @@ pub(super) fn create_routes(console: Arc<Console>) -> Routes {
         .route("/orders/{order_id}/follow-up", post(start_follow_up))
         .route("/orders/new/{intake_id}", get(preview_page::show_preview).post(store_draft))
         .route("/orders/new/{intake_id}/edit", get(edit_intake))
+        .route("/orders/new/{intake_id}/repeat", post(start_repetition))
         .route("/orders/new/{intake_id}/rows", get(preview_page::export_reported_rows))
         .layer(Extension(Arc::new(IntakeStore::open(console))))
 }
@@ -166,13 +167,7 @@ async fn check_intake(Extension(store): Store, session: Result<Session>, request
     let session =
         session.and_then(|session| session.check_csrf_token(intake.fields.get_text(CSRF_FIELD)).map(|()| session));
     match session {
-        Ok(session) if session.officer.username == username => {
-            let request = upload::build_request(&intake);
-            match async { session.console.intake.prepare_order(&session.officer, &request?).await }.await {
-                Ok(prepared) => intake.prepared = Some(prepared),
-                Err(error) => intake.error = Some(error),
-            }
-        }
+        Ok(session) if session.officer.username == username => prepare_intake(&session, &mut intake).await,
         Err(error) if ticket.is_none() => return Err(error),
         _ => {
             let message = "your session had ended; check the order and choose Preview again";
@@ -180,14 +175,50 @@ async fn check_intake(Extension(store): Store, session: Result<Session>, request
         }
     }
     intake.form_id = ticket.map_or_else(generate_id, |ticket| ticket.form_id);
-    let intake = store.insert_intake(&username, intake)?;
+    store.insert_intake(&username, intake).map(|intake| redirect_to_preview(&intake))
+}
+
+/// Gives `intake` its preview or its error.
+async fn prepare_intake(session: &Session, intake: &mut Intake) {
+    let request = upload::build_request(intake);
+    match async { session.console.intake.prepare_order(&session.officer, &request?).await }.await {
+        Ok(prepared) => intake.prepared = Some(prepared),
+        Err(error) => intake.error = Some(error),
+    }
+}
+
+fn redirect_to_preview(intake: &Intake) -> Redirect {
     let suffix = if intake.error.is_some() { "/edit" } else { "" };
-    Ok(Redirect::to(&format!("/orders/new/{}{suffix}", intake.intake_id)))
+    Redirect::to(&format!("/orders/new/{}{suffix}", intake.intake_id))
+}
+
+/// Previews the same input as a deliberate repetition. The form has no such field, so sending it again is none.
+async fn start_repetition(
+    Extension(store): Store,
+    Path(intake_id): Path<String>,
+    Submission(session, fields): Submission,
+) -> Result<Redirect> {
+    let earlier = store.get_intake(&session.officer, &intake_id)?;
+    let mut intake = Intake {
+        form_id: earlier.form_id.clone(),
+        fields: Fields(earlier.fields.0.clone()),
+        document: earlier.document.clone(),
+        targets_file: earlier.targets_file.clone(),
+        ..Intake::default()
+    };
+    intake.fields.set_text("repeats", fields.parse_field::<OrderId>("repeats")?);
+    prepare_intake(&session, &mut intake).await;
+    store.insert_intake(&session.officer.username, intake).map(|intake| redirect_to_preview(&intake))
 }
 
 async fn edit_intake(Extension(store): Store, session: Session, Path(intake_id): Path<String>) -> Result<Response> {
     let intake = store.get_intake(&session.officer, &intake_id)?;
     render_latest_form(&session, &store, &intake.form_id).unwrap_or_else(|| render_form(&session, &store, &intake))
+}
+
+/// Returns the order that `prepared` would only enter again, unless that is a draft, which a maker can still replace.
+fn find_published_repetition(session: &Session, prepared: &PreparedOrder) -> Result<Option<Repetition>> {
+    Ok(session.console.intake.find_repetition(prepared)?.filter(|found| found.order.status != OrderStatus::Draft))
 }
 
 /// Checks that the maker means to add `prepared` beside all existing orders, which may have changed since the preview.
@@ -216,6 +247,12 @@ async fn store_draft(
 ) -> Result<Redirect> {
     let intake = store.get_intake(&session.officer, &intake_id)?;
     let Some(prepared) = &intake.prepared else { return Ok(redirect_to_form(&intake)) };
+    // The preview may have been shown before that order existed, and now says what has happened.
+    if find_published_repetition(&session, prepared)?
+        .is_some_and(|found| found.order.order_id != prepared.get_order_id())
+    {
+        return Ok(redirect_to_preview(&intake));
+    }
     let confirmations = ListConfirmations {
         exclude_invalid_rows: fields.is_checked("exclude_invalid_rows"),
         accept_ambiguities: fields.is_checked("accept_ambiguities"),

@@ -9,11 +9,11 @@ use septet_ledger::OrderKind;
 use septet_messages::console::Proposal;
 use septet_table::{Cell, write_csv};
 
-use super::{Store, form_page::render_lifted_freeze, store::Intake};
+use super::{Store, find_published_repetition, form_page::render_lifted_freeze, store::Intake};
 use crate::{
     Result,
     http::Path,
-    model::{OrderPreview, OrderRecord, RowReport},
+    model::{OrderPreview, OrderRecord, Repetition, RowReport},
     service::ExportedFile,
     time::format_time,
     web::{
@@ -21,8 +21,8 @@ use crate::{
         holds::summary::render_summary,
         layout::render_page,
         orders::{
-            review::render_overlaps,
-            summary::{describe_scope, get_target_noun, render_recipients},
+            review::{render_overlaps, render_repetition_warning},
+            summary::{describe_scope, get_target_noun, render_recipients, render_status},
             targets::render_target,
         },
         session::Session,
@@ -141,6 +141,33 @@ fn render_confirmation(
     }
 }
 
+fn render_repetition_notice(session: &Session, Repetition { order, difference, .. }: &Repetition) -> Markup {
+    html! { p.notice.warning role="alert" {
+        strong { "This order has already been entered" @if let Some(name) = difference { ", with another " (name) } "." }
+        " " (session.console.banks.get_bank_name_at(order.proposer, order.committed_ms)) " entered it as "
+        a href={ "/orders/" (order.order_id) } { (order.case_number) } " " (render_status(session, order))
+        @if let Some(time_ms) = order.committed_ms { ", which the ledger executed at " (format_time(time_ms)) }
+        ". Nothing new is stored."
+    } }
+}
+
+fn render_repetition_choice(session: &Session, intake: &Intake, repetition: &Repetition) -> Markup {
+    let is_repeatable = !intake.is_batch() && repetition.order.kind != OrderKind::Unfreeze;
+    html! { form.card method="post" action={ "/orders/new/" (intake.intake_id) "/repeat" } {
+        (session.render_csrf_field())
+        input type="hidden" name="repeats" value=(repetition.last_order_id);
+        @if is_repeatable { p { label.inline {
+            input type="checkbox" required;
+            "The court wants this order to be executed once more, in addition to the earlier one."
+        } } }
+        .actions {
+            a.button.primary href={ "/orders/" (repetition.order.order_id) } { "Open the earlier order" }
+            @if is_repeatable { button { "Execute it again" } }
+            a.button href={ "/orders/new/" (intake.intake_id) "/edit" } { "Change the order" }
+        }
+    } }
+}
+
 pub async fn show_preview(
     Extension(store): Store,
     session: Session,
@@ -151,8 +178,12 @@ pub async fn show_preview(
     let (preview, kind) = (&prepared.preview, prepared.get_proposal().order.get_kind());
     let overlaps = session.console.intake.find_preview_overlaps(prepared)?;
     let drafts = session.console.intake.list_similar_drafts(prepared)?;
+    let repetition = find_published_repetition(&session, prepared)?;
     let content = html! {
-        @if preview.target_count == 0 {
+        @if let Some(earlier_id) = prepared.get_proposal().details.repeats { (render_repetition_warning(earlier_id)) }
+        @if let Some(repetition) = &repetition {
+            (render_repetition_notice(&session, repetition))
+        } @else if preview.target_count == 0 {
             p.notice.error role="alert" { "The list has no valid " (get_target_noun(kind)) "." }
         } @else if !preview.invalid_rows.is_empty() {
             p.notice.warning role="alert" {
@@ -189,7 +220,10 @@ pub async fn show_preview(
         } @else if !preview.first_targets.is_empty() {
             (render_valid_rows(&intake, preview))
         }
-        (render_confirmation(&session, &intake, preview, &drafts, overlaps.total_count))
+        @match &repetition {
+            Some(repetition) => (render_repetition_choice(&session, &intake, repetition)),
+            None => (render_confirmation(&session, &intake, preview, &drafts, overlaps.total_count)),
+        }
     };
     Ok(render_page(&session, &format!("Preview: {}", describe_scope(kind, preview.target_count)), html! {}, content)
         .into_response())

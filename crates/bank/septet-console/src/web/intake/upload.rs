@@ -114,5 +114,6 @@ pub fn build_request(intake: &Intake) -> Result<OrderRequest> {
         court_key: parse_court_key(fields.get_text("court_key"))?,
         is_urgent: fields.is_checked("is_urgent"),
         court_account: read_court_account(fields)?,
+        repeats: fields.is_checked("repeats").then(|| fields.parse_field("repeats")).transpose()?,
     })
 }

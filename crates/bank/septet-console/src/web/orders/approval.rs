@@ -82,8 +82,8 @@ pub async fn show_selection(session: Session) -> Result<Markup> {
         orders.push((order, warnings));
     }
     let role = session.officer.role;
-    let waiting_orders = orders.iter().filter(|(order, _)| get_awaited_role(order) == Some(role));
-    let waiting_ids = Vec::from_iter(waiting_orders.map(|(order, _)| order.order_id));
+    let waiting_orders =
+        Vec::from_iter(orders.iter().map(|(order, _)| order).filter(|order| get_awaited_role(order) == Some(role)));
     let is_decided = |order: &OrderRecord| {
         order.own_decision == Some(Decision::Approved) || (role == OfficerRole::Maker && order.maker.is_some())
     };
@@ -93,29 +93,29 @@ pub async fn show_selection(session: Session) -> Result<Markup> {
             p.notice.success role="status" { "The decision is recorded for every selected order." }
         }
         (render_table(&["Case", "Order", "Legal basis", "Document", "Status"], html! {
-            @for (order, warnings) in orders {
+            @for (order, warnings) in &orders {
                 tr {
-                    td { (render_case_link(&order)) }
+                    td { (render_case_link(order)) }
                     td {
                         (describe_scope(order.kind, order.target_count))
                         small { "From " (session.console.banks.get_bank_name(order.proposer)) }
                         @if let Some(person) = &order.person { small { (person) } }
                         @if let Some(period) = order.period { small { "Period: " (period) } }
-                        (render_excluded_rows(&order))
+                        (render_excluded_rows(order))
                         (warnings)
                         @if let Some(recipients) = &order.recipients {
                             small { "Result for " (render_recipients(&session.console, recipients, None)) }
                         }
                     }
                     td { (order.legal_basis) }
-                    td { (render_document_link(&order)) }
-                    td { (render_status(&session, &order)) }
+                    td { (render_document_link(order)) }
+                    td { (render_status(&session, order)) }
                 }
             }
         }))
-        @if !waiting_ids.is_empty() { section.card { (render_approval_form(&session, &waiting_ids)) } }
+        @if !waiting_orders.is_empty() { section.card { (render_approval_form(&session, &waiting_orders)) } }
     };
-    let (title, link_text) = match waiting_ids.len() {
+    let (title, link_text) = match waiting_orders.len() {
         0 => (format_outcome(&session, decided_count, order_ids.len()), "Back to the queue"),
         count => (format!("Confirm {}", format_count(count, "order")), "Cancel"),
     };

@@ -42,7 +42,7 @@ const REJECT: Refusal = Refusal {
     hint: "The other banks will see it. Five of them can still approve the order.",
 };
 
-pub fn render_approval_form(session: &Session, order_ids: &[OrderId]) -> Markup {
+pub fn render_approval_form(session: &Session, orders: &[&OrderRecord]) -> Markup {
     let (label, consequence) = match session.officer.role {
         OfficerRole::Maker => ("Record my review", "A checker then gives the bank's approval."),
         _ => ("Approve for this bank", "This signs for the bank and cannot be undone."),
@@ -50,11 +50,15 @@ pub fn render_approval_form(session: &Session, order_ids: &[OrderId]) -> Markup 
     html! {
         form method="post" action="/orders/approve" {
             (session.render_csrf_field())
-            @for order_id in order_ids { input type="hidden" name="order_id" value=(order_id); }
+            @for order in orders { input type="hidden" name="order_id" value=(order.order_id); }
             p { label.inline {
                 input type="checkbox" required;
                 "I have read the court's document, and the targets and recipients match it."
             } }
+            @if orders.iter().any(|order| order.repeats.is_some()) { p { label.inline {
+                input type="checkbox" required;
+                "The court wants its order to be executed once more, in addition to the earlier one."
+            } } }
             .actions { button.primary { (label) } span.hint { (consequence) } }
         }
     }
@@ -87,7 +91,7 @@ pub fn render_decision_card(session: &Session, order: &OrderRecord) -> Markup {
     html! {
         @if can_decide && (can_approve || refusal.is_some()) { section.card {
             h2 { "Your decision" }
-            @if can_approve { (render_approval_form(session, &[order.order_id])) }
+            @if can_approve { (render_approval_form(session, &[order])) }
             @if let Some(refusal) = refusal { details {
                 summary { (refusal.label) "…" }
                 (render_reason_form(session, order.order_id, &refusal, &Fields::default()))

@@ -60,6 +60,11 @@ fn describe_status(session: &Session, order: &OrderRecord) -> String {
         (OrderStatus::Approved, OrderKind::Hold) => {
             "Five banks have approved. An urgent hold takes effect within seconds, and a routine one within ten minutes.".into()
         }
+        (OrderStatus::Approved, OrderKind::Unfreeze | OrderKind::LiftHold) => {
+            "Five banks have approved. The lift is being entered in the ledger, where it waits up to ten minutes for a \
+             routine hold of one of its accounts."
+                .into()
+        }
         (OrderStatus::Approved, _) => "Five banks have approved. The order is being entered in the ledger.".into(),
         (OrderStatus::Collecting, OrderKind::FindPerson) => {
             "The order is in the ledger. The result needs the answers of at least five banks.".into()

@@ -1,6 +1,7 @@
 //! What a reviewer must know of other orders and of the ledger before deciding.
 
 use maud::{Markup, html};
+use septet_crypto::OrderId;
 use septet_ledger::OrderKind;
 
 use super::summary::{describe_scope, render_case_link, render_status};
@@ -12,10 +13,18 @@ use crate::{
     },
 };
 
+pub fn render_repetition_warning(earlier_id: OrderId) -> Markup {
+    html! { p.notice.warning {
+        strong { "This order executes the court's document once more" } ", in addition to "
+        a href={ "/orders/" (earlier_id) } { "an earlier order" } "."
+    } }
+}
+
 pub fn render_warnings(order: &OrderRecord, review: &OrderReview) -> Markup {
     let freeze_path = format!("/orders/{}/targets", order.lifts.unwrap_or(order.order_id));
     let is_lift = order.kind == OrderKind::Unfreeze;
     html! {
+        @if let Some(earlier_id) = order.repeats { (render_repetition_warning(earlier_id)) }
         @if let Some(error) = &review.ledger_error {
             p.notice.warning { "The order was not compared with the ledger. " (capitalize(error)) "." }
         }
