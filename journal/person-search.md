@@ -37,8 +37,19 @@ A model that had not written the search read it, and found two ways to get a sig
 | One name had to contain every word of the other. `Dr. Anna Müller` and `MUELLER<<ANNA` thus missed `Anna Maria Müller` | A name is also compared without its leading titles, and with punctuation as spaces. Matching any two common words was rejected, because it discloses twins with a common middle name |
 | A console answered without the accounts that a second console had registered since its last periodic read of the ledger, and did not count them as unsearched | It reads the bank's actions before each answer |
 
-## Not solved
+## Certain and possible matches
 
-Words match by their start, as in every search, so `Ann Berg` also finds `Anna Berger` with the same date of birth. The reviewers see the text, and the result shows such people separately.
-The list of titles is finite, and two names that each have a word that the other lacks do not match.
-The time that a bank takes to answer is not padded.
+The first rule reused the search fields' pattern, and was wrong in both directions: [it found other people](bugs/fixed/person-search-freezes-other-person.md), and [missed customers](bugs/fixed/person-search-misses-customer.md).
+No single threshold serves both "disclose and freeze" and "tell the court that nobody matches", so there are now two.
+
+| Option for a weak match | Why it was or was not chosen |
+|---|---|
+| List it with its record | It discloses a stranger on a similar name |
+| Only count it | The officer could not follow it up, and the signed answer would need a new format |
+| List the account with an empty record | Chosen. An identify order, which five banks approve, then shows the holder. The format, both verifiers and the padding stay, and a console of 0.4.0 shows such an account as no match |
+
+The collecting console classifies every record again, so the weak matches of an earlier answer or of an earlier release are not selected either.
+
+One shared word is no possible match within a script. About 1,000 of 25 million customers share a date of birth, so a common given name alone would list strangers in most searches.
+Orders and records have legal names, so another given name or family name contradicts the order. A person who has changed a name is found only by the identity number.
+Ideographs have several readings (`山田` is `Yamada` or `Shan Tian`), so a name with ideographs is a possible match of every name without any that has its date of birth.

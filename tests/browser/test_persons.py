@@ -70,3 +70,26 @@ def test_finds_accounts_and_starts_further_orders(consoles: Consoles, network: N
     fill_form(page, {"Amount": "500"})
     click_button(page, "Preview")
     expect_text(page, "Hold 2 amounts")
+
+
+def test_selects_no_possible_match(consoles: Consoles, network: Network) -> None:
+    certain_id = register_customer(network, 3, "Ann Berg", "PS 73")
+    possible_id = register_customer(network, 5, "Anna Berger", "PS 75")
+    page = consoles.open_page(1, "maker", "/orders/new?kind=find_person")
+    fill_case(page, "PS-2027-0003")
+    fill_form(page, {"Name": "Ann Berg", "Date of birth": "1971-05-06"})
+    page.get_by_label("Bank 2").check()
+    page.get_by_label("Bank 3").check()
+    click_button(page, "Preview")
+    order_path = send_to_checker(page)
+    approve_at_banks(consoles, [1, 2, 3, 4, 5], order_path)
+    page = consoles.open_page(1, "maker", order_path)
+    click_link(page, "Open the result")
+    check_page(page, "person-possible-match", "Possible matches: 1")
+    expect(page.locator("main")).not_to_contain_text("Berger")
+    expect(page.get_by_label(f"Select {certain_id[:12]}")).to_be_checked()
+    expect(page.get_by_label(f"Select {possible_id[:12]}")).not_to_be_checked()
+    page.get_by_label(f"Select {certain_id[:12]}").uncheck()
+    page.get_by_label(f"Select {possible_id[:12]}").check()
+    click_button(page, "Identify selected")
+    assert page.get_by_label("Or paste the list").input_value().split() == [possible_id]

@@ -12,6 +12,7 @@ pub const MAX_ANSWER_ACCOUNTS: usize = septet_ledger::MAX_STATEMENT_ACCOUNTS;
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PersonAnswer {
     /// The matching accounts in the order of their registration, with the bank's own records of their holders.
+    /// The record of a possible match is empty.
     pub accounts: Vec<(AccountId, IdentityRecord)>,
     /// Number of further matches beyond [`MAX_ANSWER_ACCOUNTS`].
     pub omitted_count: u32,

@@ -150,6 +150,11 @@ impl PersonBundle {
         })
     }
 
+    /// Returns the number of listed accounts whose record is empty, because their holder may be another person.
+    pub fn count_possible_matches(&self) -> usize {
+        self.list_accounts().filter(|(_, _, record)| record.name.is_empty()).count()
+    }
+
     /// Describes each bank whose accounts the result may lack, with the cause.
     pub fn list_gaps(&self) -> Vec<String> {
         let mut gaps = Vec::new();
@@ -189,11 +194,13 @@ impl PersonBundle {
                 Some(_) => "match",
             };
             let own_accounts = accounts.iter().filter(|(home_bank, ..)| *home_bank == bank);
-            let mut records =
-                Vec::from_iter(own_accounts.map(|(_, account, record)| (account.to_string(), record.clone())));
-            records.resize_with(records.len().max(1), Default::default);
+            let mut records = Vec::from_iter(own_accounts.map(|(_, account, record)| {
+                let answer = if answer == "match" && record.name.is_empty() { "possible match" } else { answer };
+                (answer, account.to_string(), record.clone())
+            }));
+            records.resize_with(records.len().max(1), || (answer, String::new(), IdentityRecord::default()));
             rows.extend(records.into_iter().map(
-                |(account, IdentityRecord { name, date_of_birth, identity_number, address })| {
+                |(answer, account, IdentityRecord { name, date_of_birth, identity_number, address })| {
                     Vec::from(
                         [bank.to_string(), answer.into(), account, name, date_of_birth, identity_number, address]
                             .map(Cell::Text),
@@ -221,6 +228,11 @@ impl SealedPersonBundle {
             "the file is an evidence bundle, which is already open; `septet audit verify` checks it"
         );
         decode_file(bytes, Self::SIGNATURE)
+    }
+
+    /// Returns the banks of which the bundle has no answer.
+    pub fn list_silent_banks(&self) -> Vec<BankId> {
+        BankId::ALL.into_iter().filter(|bank| !self.answers.contains_key(bank)).collect()
     }
 
     /// Returns the bundle with each answer that `court_key` opens and that is valid.

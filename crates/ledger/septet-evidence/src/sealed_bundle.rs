@@ -5,6 +5,7 @@
 
 use crate::SealedStatement;
 use crate::frame::{LENGTH_SIZE, SEALED_SIGNATURE, check_signature, encode_frame, has_signature, read_frame};
+use crate::person::SealedPersonBundle;
 use anyhow::{Context, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -73,6 +74,9 @@ fn decode_checked_key(payload: &[u8]) -> Option<RecordKey> {
 pub fn check_sealed_bundle(path: &Path) -> Result<Vec<BankId>> {
     if has_signature(path, &[SealedStatement::SIGNATURE])? {
         return Ok(SealedStatement::from_bytes(&std::fs::read(path)?)?.list_silent_banks());
+    }
+    if has_signature(path, &[SealedPersonBundle::SIGNATURE])? {
+        return Ok(SealedPersonBundle::from_bytes(&std::fs::read(path)?)?.list_silent_banks());
     }
     let SealedBundle { file, index } = SealedBundle::open(path)?;
     let Index { locations, end_offset } = index.into_inner();

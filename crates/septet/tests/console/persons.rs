@@ -102,10 +102,11 @@ fn check_bundle(consoles: &Consoles, bytes: &[u8]) {
 async fn check_court_package(consoles: &Consoles, order_id: OrderId, expected_account: AccountId) {
     consoles.wait_until(6, order_id, |detail| detail.order.sequence.is_some() && detail.order.person.is_some()).await;
     assert_eq!(get_error_code(consoles.get_maker(6).get_person_accounts(order_id).await), Some(ErrorCode::Forbidden));
-    let package = download_file(consoles, 6, order_id, OrderFile::CourtPackage).await;
+    let arguments = format!("download {order_id} court_package --output package.bin");
+    run_successfully(consoles, &format_order_command(6, "maker", &arguments));
+    let package = fs::read(consoles.devnet.path.join("package.bin")).unwrap();
     let sealed = septet_evidence::person::SealedPersonBundle::from_bytes(&package).unwrap();
     assert_eq!(encode(&sealed.answers[&to_bank(2)]).len(), encode(&sealed.answers[&to_bank(3)]).len());
-    fs::write(consoles.devnet.path.join("package.bin"), package).unwrap();
     run_successfully(consoles, "audit open package.bin --genesis genesis.json --key court.key --output court.bin");
     run_successfully(consoles, "audit verify court.bin --genesis genesis.json --rows court.csv");
     assert!(
@@ -250,4 +251,27 @@ async fn reports_an_account_that_a_second_console_has_just_registered() {
     let result = wait_for_result(&consoles, order_id, 7).await;
     let expected_gap = "Bank 3 has lost identity records; accounts not searched: 1.".to_owned();
     assert_eq!((list_accounts(&result), result.gaps), (vec![(1, 2, account_id)], vec![expected_gap]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn lists_a_possible_match_without_its_record() {
+    let consoles = Consoles::start().await;
+    let similar_name = register_person(&consoles, 2, 1, ["Anna Berger", "1985-03-04", "T1"]).await;
+    let equal_number = register_person(&consoles, 3, 2, ["Other Person", "1955-06-07", "T2"]).await;
+    register_person(&consoles, 4, 3, ["Be An", "1985-03-04", "T3"]).await;
+    let order_id = consoles.propose_order(&create_request("P-1", ["Ann Berg", "1985-03-04", "T2"]), &APPROVERS).await;
+    let result = wait_for_result(&consoles, order_id, 7).await;
+    assert_eq!(list_accounts(&result), [(1, 2, similar_name), (2, 3, equal_number)]);
+    assert_eq!((result.outcome, result.answers[1]), (SearchOutcome::PossibleMatches, AnswerStatus::PossibleMatch));
+    let bundle = PersonBundle::from_bytes(&download_file(&consoles, 1, order_id, OrderFile::Evidence).await).unwrap();
+    assert!(bundle.list_accounts().all(|(_, _, record)| record == IdentityRecord::default()));
+
+    let arguments = format!(
+        "propose freeze --accounts-of {order_id} --court Court --case-number P-2 --legal-basis Act \
+         --document genesis.json --deadline 2099-01-31"
+    );
+    let (_, error) = run_command(&consoles, &format_order_command(1, "maker", &arguments), "");
+    assert_eq!(error, "failed");
+    let arguments = arguments.replace(&format!("--accounts-of {order_id}"), &similar_name.to_string());
+    run_successfully(&consoles, &format_order_command(1, "maker", &arguments));
 }

@@ -3,7 +3,7 @@
 use unicode_normalization::UnicodeNormalization as _;
 
 /// Returns the characters of `text` in one letter case and one Unicode form.
-fn fold_case(text: &str) -> impl Iterator<Item = char> {
+pub(super) fn fold_case(text: &str) -> impl Iterator<Item = char> {
     text.nfkc().flat_map(char::to_uppercase).flat_map(char::to_lowercase).nfc()
 }
 

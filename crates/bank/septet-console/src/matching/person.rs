@@ -2,18 +2,16 @@
 
 use jiff::civil::Date;
 
-use super::{SearchPattern, derive_identity_key, is_transliteration, pattern::list_dates};
+use super::{MatchLevel, derive_identity_key, is_transliteration, names::Name, pattern::list_dates};
 use crate::{
     ErrorCode, Result,
     model::{IdentityRecord, Person},
 };
 
-/// These count only at the start of a name, because some are also family names.
-const TITLES: [&str; 21] = [
-    "dame", "dipl", "dott", "dr", "frau", "herr", "herrn", "ing", "mag", "med", "miss", "mlle", "mme", "mr", "mrs",
-    "ms", "prof", "rev", "sig", "sir", "sra",
-];
-const NAME_SUFFIXES: [&str; 4] = ["esq", "jr", "phd", "sr"];
+/// The keys of texts that stand for a missing identity number.
+const PLACEHOLDER_KEYS: &str = "\
+    desconocido inconnu ka keine missing na nd nil none notapplicable notavailable notknown null nv onbekend pending sn \
+    tbc tbd unbekannt unknown";
 
 /// Returns the record that `person` would have, without an address.
 pub(crate) fn to_identity(person: &Person) -> IdentityRecord {
@@ -21,38 +19,41 @@ pub(crate) fn to_identity(person: &Person) -> IdentityRecord {
     IdentityRecord { name, date_of_birth, identity_number, address: String::new() }
 }
 
+/// Returns whether `identity_number` identifies nobody, as `N/A`, `000` and an empty one do.
+pub(crate) fn is_placeholder_number(identity_number: &str) -> bool {
+    let key = derive_identity_key(identity_number);
+    key.chars().all(|character| matches!(character, '0' | 'x')) || PLACEHOLDER_KEYS.split(' ').any(|entry| entry == key)
+}
+
 /// A transliteration can equal another person's number, so it counts only with the same date of birth.
 pub(crate) fn has_same_number(first: &IdentityRecord, second: &IdentityRecord) -> bool {
     let first_key = derive_identity_key(&first.identity_number);
-    !first_key.is_empty()
+    !is_placeholder_number(&first.identity_number)
         && (first_key == derive_identity_key(&second.identity_number)
             || (first.date_of_birth == second.date_of_birth
                 && is_transliteration(&first.identity_number, &second.identity_number)))
 }
 
-/// Returns the words of `name` without titles, unless fewer than two are left. Any punctuation separates words.
-///
-/// Words that hyphens join are titles only if each of them is one, so `Dipl.-Ing.` is removed and `Ing-Marie` is not.
-fn remove_titles(name: &str) -> Option<String> {
-    let name = name.to_lowercase();
-    let is_hyphen = |character: char| matches!(character, '-' | '\u{2010}'..='\u{2015}');
-    let is_separator =
-        |character: char| character.is_whitespace() || (character.is_ascii_punctuation() && character != '-');
-    let is_word = |word: &&str| !word.is_empty() && !NAME_SUFFIXES.contains(word);
-    let compounds = name.split(is_separator).map(|compound| Vec::from_iter(compound.split(is_hyphen).filter(is_word)));
-    let words = Vec::from_iter(compounds.skip_while(|words| words.iter().all(|word| TITLES.contains(word))).flatten());
-    (words.len() > 1).then(|| words.join(" "))
+/// Compares the names of two records with the same date of birth.
+pub(crate) fn compare_name_and_birth(first: &IdentityRecord, second: &IdentityRecord) -> MatchLevel {
+    if first.date_of_birth.is_empty() || first.date_of_birth != second.date_of_birth {
+        return MatchLevel::None;
+    }
+    Name::new(&first.name).compare(&Name::new(&second.name))
 }
 
-/// Either name may have a middle name that the other lacks, and both may have titles.
-pub(crate) fn has_same_name_and_birth(first: &IdentityRecord, second: &IdentityRecord) -> bool {
-    let contains_name = |text: &str, name: &str| {
-        let is_match = |name: &str| SearchPattern::from_text(name).matches_text(text);
-        is_match(name) || remove_titles(name).is_some_and(|name| is_match(&name))
-    };
-    !first.date_of_birth.is_empty()
-        && first.date_of_birth == second.date_of_birth
-        && (contains_name(&first.name, &second.name) || contains_name(&second.name, &first.name))
+/// Compares a customer's `record` with the `person` of an order. A detail that contradicts another leaves a possible
+/// match: two registers can issue one number, and one person can have two documents.
+pub(crate) fn compare_records(record: &IdentityRecord, person: &IdentityRecord) -> MatchLevel {
+    let name_level = compare_name_and_birth(record, person);
+    if has_same_number(record, person) {
+        let is_contradicted = !person.name.is_empty() && name_level == MatchLevel::None;
+        if is_contradicted { MatchLevel::Possible } else { MatchLevel::Certain }
+    } else if [record, person].iter().any(|identity| is_placeholder_number(&identity.identity_number)) {
+        name_level
+    } else {
+        name_level.min(MatchLevel::Possible)
+    }
 }
 
 /// Returns the one date that `text` can mean, in the form of identity records.
@@ -80,41 +81,36 @@ mod tests {
     }
 
     #[test]
-    fn matches_a_person_by_number_or_by_name_and_birth() {
+    fn is_certain_only_without_a_contradicting_detail() {
         let record = create_record(["Anna Maria Müller", "1985-03-04", "T22 000-129"]);
         for (fields, expected) in [
-            (["MUELLER, Anna", "1985-03-04", ""], [false, true]),
-            (["Anna Maria Luise Muller", "1985-03-04", "X1"], [false, true]),
-            (["Frau Prof. Dr. Anna Müller", "1985-03-04", ""], [false, true]),
-            (["MUELLER<<ANNA", "1985-03-04", ""], [false, true]),
-            (["Müller/Anna", "1985-03-04", ""], [false, true]),
-            (["Anna Herr", "1985-03-04", ""], [false, false]),
-            (["Maria-Anna Müller-Schmidt", "1985-03-04", ""], [false, true]),
-            (["Dr. Berta Müller", "1985-03-04", ""], [false, false]),
-            (["Dr.", "1985-03-04", ""], [false, false]),
-            (["Anna Müller", "1985-04-03", ""], [false, false]),
-            (["Berta Müller", "1985-03-04", ""], [false, false]),
-            (["", "", "t22000129"], [true, false]),
-            (["", "", "T22"], [false, false]),
+            (["MUELLER, Anna", "1985-03-04", ""], MatchLevel::Certain),
+            (["Anna Maria Luise Muller", "1985-03-04", "N/A"], MatchLevel::Certain),
+            (["Müller/Anna", "1985-03-04", ""], MatchLevel::Certain),
+            (["Maria-Anna Müller-Schmidt", "1985-03-04", ""], MatchLevel::Certain),
+            (["Ana Miller", "1985-03-04", "t22000129"], MatchLevel::Certain),
+            (["", "", "t22000129"], MatchLevel::Certain),
+            (["Anna Maria Luise Muller", "1985-03-04", "X1"], MatchLevel::Possible),
+            (["Ana Miller", "1985-03-04", ""], MatchLevel::Possible),
+            (["Anna Müller", "1985-04-03", "t22000129"], MatchLevel::Possible),
+            (["Other Person", "1985-03-04", "t22000129"], MatchLevel::Possible),
+            (["Other Person", "1955-06-07", "t22000129"], MatchLevel::Possible),
+            (["Dr. Berta Müller", "1985-03-04", ""], MatchLevel::None),
+            (["Anna Müller", "1985-04-03", ""], MatchLevel::None),
+            (["", "", "T22"], MatchLevel::None),
         ] {
-            let actual =
-                [has_same_number, has_same_name_and_birth].map(|is_match| is_match(&record, &create_record(fields)));
-            assert_eq!(actual, expected, "{fields:?}");
+            assert_eq!(compare_records(&record, &create_record(fields)), expected, "{fields:?}");
         }
-        let lost_record = IdentityRecord::default();
-        assert!(!has_same_number(&lost_record, &create_record(["Anna", "1985-03-04", ""])));
-        assert!(!has_same_name_and_birth(&lost_record, &create_record(["", "", "T22"])));
+        for fields in [["Anna", "1985-03-04", ""], ["", "", "T22"]] {
+            assert_eq!(compare_records(&IdentityRecord::default(), &create_record(fields)), MatchLevel::None);
+        }
     }
 
     #[test]
-    fn removes_titles_but_no_part_of_a_hyphenated_name() {
-        for (name, expected) in [
-            ("Dr.-Ing. Anna Berg", "anna berg"),
-            ("Dipl-Ing Anna Berg-Lund Jr.", "anna berg lund"),
-            ("Ing-Marie Berg", "ing marie berg"),
-            ("Dr. Ing\u{2010}Marie Berg", "ing marie berg"),
-        ] {
-            assert_eq!(remove_titles(name).as_deref(), Some(expected), "{name}");
+    fn takes_a_placeholder_for_no_number() {
+        for number in ["N/A", "unknown", "000-000", "XXX"] {
+            let [record, person] = [["Test Alpha", "1980-01-01", number], ["Other Person", "1955-06-07", number]];
+            assert_eq!(compare_records(&create_record(record), &create_record(person)), MatchLevel::None, "{number}");
         }
     }
 

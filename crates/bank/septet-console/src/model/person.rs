@@ -11,18 +11,22 @@ define_text_enum! {
     SearchOutcome {
         /// No account.
         NoMatch,
-        /// Accounts whose holders all have one identity number and date of birth.
+        /// Only certain matches, whose holders all have one identity number and date of birth.
         OnePerson,
         /// Accounts whose holders differ in either, so that an officer must choose.
         SeveralPersons,
+        /// Possible matches, on which an officer must decide, and certain ones of one holder at most.
+        PossibleMatches,
     }
 }
 
 define_text_enum! {
     /// One bank's answer.
     AnswerStatus {
-        /// The bank has listed accounts.
+        /// The bank has listed a certain match.
         Match,
+        /// The bank has listed only possible matches.
+        PossibleMatch,
         /// The bank has signed that it has found none.
         NoMatch,
         /// No valid answer has arrived.
@@ -37,14 +41,28 @@ pub struct FoundAccount {
     pub account: AccountId,
     /// The bank that registered it.
     pub home_bank: BankId,
-    /// That bank's record of the holder.
+    /// That bank's record of the holder. The bank leaves it empty for a possible match.
     pub identity: IdentityRecord,
     /// Numbers the holders from 1. Accounts with the same identity number and date of birth have the same holder.
     pub holder_number: usize,
+    /// Whether the record has whole, equal words or the order's number, and no detail that contradicts the order.
+    pub is_certain: bool,
     /// Whether the record has the order's identity number.
     pub matches_identity_number: bool,
     /// Whether the record has the order's name and date of birth.
     pub matches_name_and_birth: bool,
+}
+
+impl FoundAccount {
+    /// Returns what the record has in common with the order's person.
+    pub fn describe_match(&self) -> &'static str {
+        match (self.is_certain, self.matches_identity_number, self.matches_name_and_birth) {
+            (false, ..) => "possible match",
+            (true, true, true) => "name, birth and number",
+            (true, true, false) => "number",
+            (true, false, _) => "name and birth",
+        }
+    }
 }
 
 /// What the banks have answered.
@@ -66,13 +84,24 @@ impl PersonResult {
     /// Returns the outcome as a sentence.
     pub fn describe_outcome(&self) -> String {
         let scope = if self.gaps.is_empty() { "at the seven banks" } else { "in the records that were searched" };
-        let holder_count = self.accounts.last().map_or(0, |account| account.holder_number);
-        match self.outcome {
+        let holder_count = self.accounts.iter().rfind(|found| found.is_certain).map_or(0, |found| found.holder_number);
+        let possible_count = self.accounts.iter().filter(|found| !found.is_certain).count();
+        let sentence = match self.outcome {
             SearchOutcome::NoMatch => format!("No account {scope} matches."),
-            SearchOutcome::OnePerson => format!("One person {scope} matches."),
+            SearchOutcome::PossibleMatches if holder_count == 0 => {
+                format!("No account {scope} matches with certainty.")
+            }
+            SearchOutcome::OnePerson | SearchOutcome::PossibleMatches => format!("One person {scope} matches."),
             SearchOutcome::SeveralPersons => format!(
                 "Several persons match: the accounts {scope} have {holder_count} combinations of identity number and \
                  date of birth. Compare them with the court's document."
+            ),
+        };
+        match possible_count {
+            0 => sentence,
+            _ => format!(
+                "{sentence} Possible matches: {possible_count}. Each has a similar name or a contradicting detail, and \
+                 may be another person. An identify order on the account shows its holder."
             ),
         }
     }

@@ -55,6 +55,7 @@ pub(super) fn verify_bundle(
         create_result_file(rows_path, |file| Ok(file.write_all(&rows)?))?;
     }
     let (row_count, gaps) = (bundle.list_accounts().count(), bundle.list_gaps());
+    let possible_count = bundle.count_possible_matches();
     let answering_banks = Vec::from_iter(bundle.answers.keys().copied());
     let (details, mut value) = describe_order(committees.get_genesis(), &order, row_count, Vec::new());
     let text = format!(
@@ -62,6 +63,7 @@ pub(super) fn verify_bundle(
          Person:                {}\n\
          Answers from banks:    {}\n\
          Accounts found:        {row_count}\n\
+         Of which possible:     {possible_count}\n\
          What the result does not prove:\n- {}",
         sanitize_cell(&bundle.person.person.to_string()),
         format_banks(&answering_banks),
@@ -69,5 +71,6 @@ pub(super) fn verify_bundle(
     );
     (value["person"], value["answering_banks"], value["gaps"]) =
         (json!(bundle.person.person), json!(answering_banks), json!(gaps));
+    value["possible_match_count"] = json!(possible_count);
     output.print(&value, text)
 }

@@ -107,12 +107,10 @@ impl ProposeOptions {
     pub async fn propose_order(mut self, client: &ConsoleClient, output: Output) -> Result<()> {
         if let Some(order_id) = self.accounts_of {
             let result = client.get_person_accounts(order_id).await?;
-            let are_matches =
-                result.accounts.iter().all(|found| found.matches_identity_number || found.matches_name_and_birth);
             ensure!(
-                result.outcome == SearchOutcome::OnePerson && result.gaps.is_empty() && are_matches,
-                "--accounts-of needs one matching person and the complete answers of seven banks; read `septet order \
-                 result {order_id}`, and name the accounts yourself"
+                result.outcome == SearchOutcome::OnePerson && result.gaps.is_empty(),
+                "--accounts-of needs one matching person, no possible match and the complete answers of seven banks; \
+                 read `septet order result {order_id}`, and name the accounts yourself"
             );
             self.targets = result.accounts.iter().map(|found| found.account.to_string()).collect();
         }

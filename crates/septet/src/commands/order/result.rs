@@ -73,20 +73,17 @@ impl ResultOptions {
 
 fn format_person_result(result: &PersonResult) -> String {
     let rows = result.accounts.iter().map(|found| {
-        let matched_fields = match (found.matches_identity_number, found.matches_name_and_birth) {
-            (true, true) => "all",
-            (true, false) => "number",
-            (false, true) => "name and birth",
-            (false, false) => "nothing",
-        };
         [
             found.holder_number.to_string(),
             found.account.to_string(),
             found.home_bank.to_string(),
-            matched_fields.into(),
+            found.describe_match().into(),
             found.identity.identity_number.clone(),
             found.identity.date_of_birth.clone(),
-            format!("{}, {}", found.identity.name, found.identity.address),
+            match found.identity.name.as_str() {
+                "" => "not disclosed".into(),
+                name => format!("{name}, {}", found.identity.address),
+            },
         ]
     });
     let header = ["PERSON", "ACCOUNT", "BANK", "MATCHES BY", "IDENTITY NUMBER", "BORN", "NAME AND ADDRESS"];

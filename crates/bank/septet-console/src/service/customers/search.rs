@@ -8,7 +8,10 @@ use septet_crypto::{AccountId, Digest};
 use super::Customers;
 use crate::{
     ErrorCode, Result,
-    matching::{SearchPattern, derive_identity_key, has_same_name_and_birth, has_same_number},
+    matching::{
+        MatchLevel, SearchPattern, compare_name_and_birth, compare_records, derive_identity_key, has_same_number,
+        is_placeholder_number,
+    },
     model::{CustomerAccount, IdentityRecord, IdentityStatus, Page, PageQuery},
     service::{Officer, Permission, to_ledger_error},
     storage::{IndexedTable, RowExt as _, Search, query_rows},
@@ -88,32 +91,35 @@ impl Customers {
     /// Returns every account with the identity number of `account`, in any spelling.
     pub fn list_owner_accounts(&self, officer: &Officer, account: &CustomerAccount) -> Result<Vec<CustomerAccount>> {
         officer.check_permission(Permission::ViewCustomers)?;
-        if derive_identity_key(&account.identity.identity_number).is_empty() {
+        if is_placeholder_number(&account.identity.identity_number) {
             return Ok(vec![account.clone()]);
         }
         self.load_owner_accounts(&account.identity)
     }
 
-    /// Returns the accounts with the name and date of birth of `account` and another identity number.
+    /// Returns the accounts with a name like that of `account`, its date of birth and another identity number.
     pub fn list_namesake_accounts(&self, officer: &Officer, account: &CustomerAccount) -> Result<Vec<CustomerAccount>> {
         officer.check_permission(Permission::ViewCustomers)?;
         if account.identity_status == IdentityStatus::Missing {
             return Ok(Vec::new());
         }
         let mut accounts = self.load_similar_accounts(&account.identity)?;
-        accounts.retain(|CustomerAccount { identity, .. }| {
-            has_same_name_and_birth(identity, &account.identity) && !has_same_number(identity, &account.identity)
+        accounts.retain(|CustomerAccount { account_id, identity, .. }| {
+            compare_name_and_birth(identity, &account.identity) != MatchLevel::None
+                && !has_same_number(identity, &account.identity)
+                && *account_id != account.account_id
         });
         Ok(accounts)
     }
 
-    /// Returns the accounts with the identity number of `person`, or with its name and date of birth.
-    pub fn load_person_accounts(&self, person: &IdentityRecord) -> Result<Vec<CustomerAccount>> {
-        let mut accounts = self.load_similar_accounts(person)?;
-        accounts.retain(|CustomerAccount { identity, .. }| {
-            has_same_number(identity, person) || has_same_name_and_birth(identity, person)
-        });
-        Ok(accounts)
+    /// Returns the certain and the possible matches of `person`.
+    pub fn load_person_accounts(&self, person: &IdentityRecord) -> Result<Vec<(CustomerAccount, MatchLevel)>> {
+        let compare_account = |account: CustomerAccount| {
+            let level = compare_records(&account.identity, person);
+            (level != MatchLevel::None).then_some((account, level))
+        };
+        let accounts = self.load_similar_accounts(person)?;
+        Ok(tokio::task::block_in_place(|| accounts.into_iter().filter_map(compare_account).collect()))
     }
 
     pub fn count_unidentified_accounts(&self) -> Result<u32> {

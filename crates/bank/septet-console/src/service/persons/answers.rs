@@ -1,5 +1,7 @@
 //! Decides who gets this bank's answer, and searches its customers.
 
+use std::time::{Duration, Instant};
+
 use septet_crypto::{BankId, OrderId};
 use septet_evidence::{LedgerSource as _, PrivateLedger, fetch_entries, has_successor_since, person::seal_answer};
 use septet_ledger::{
@@ -12,7 +14,16 @@ use septet_messages::{
 };
 
 use super::Persons;
-use crate::{Result, error::require, matching::to_identity, service::to_ledger_error};
+use crate::{
+    Result,
+    error::require,
+    matching::{MatchLevel, to_identity},
+    model::IdentityRecord,
+    service::to_ledger_error,
+};
+
+/// An answer for a court leaves after a multiple of this time, so that its duration does not count its accounts.
+const COURT_ANSWER_INTERVAL: Duration = Duration::from_secs(2);
 
 impl Persons {
     /// Returns the answer to `order_id` if the order is committed and `caller` is one of its recipient banks.
@@ -33,8 +44,12 @@ impl Persons {
         let Some((Recipients { court_key: Some(court_key), .. }, entry)) = self.find_commit(order_id).await? else {
             return Ok(ConsoleResponse::NotFound);
         };
+        let start_time = Instant::now();
         let signed = self.create_answer(order_id, &entry, &format!("the court, through bank {caller}")).await?;
-        Ok(ConsoleResponse::SealedPerson(seal_answer(&signed, &court_key)))
+        let sealed = seal_answer(&signed, &court_key);
+        let interval_count = start_time.elapsed().div_duration_f64(COURT_ANSWER_INTERVAL) as u32 + 1;
+        tokio::time::sleep_until((start_time + COURT_ANSWER_INTERVAL * interval_count).into()).await;
+        Ok(ConsoleResponse::SealedPerson(sealed))
     }
 
     /// Returns the recipients and the entry of `order_id`, if this bank's own ledger has it as a search for a person.
@@ -45,6 +60,8 @@ impl Persons {
     }
 
     /// Signs the matches that were registered before `order_entry`, and logs that `recipient` gets them.
+    ///
+    /// A possible match may be another person, so the answer has its account and no record.
     async fn create_answer(
         &self,
         order_id: OrderId,
@@ -62,16 +79,21 @@ impl Persons {
         // A validator that asked another bank for these entries would disclose the matches.
         let (ledger, mut matches) = (PrivateLedger(self.ledger.get_validator()), Vec::new());
         for page in candidates.chunks(MAX_QUERY_ITEMS) {
-            let query = FindRegistrations(page.iter().map(|account| account.account_id).collect());
-            for (account, registration) in page.iter().zip(ledger.query(query).await.map_err(to_ledger_error)?) {
+            let query = FindRegistrations(page.iter().map(|(account, _)| account.account_id).collect());
+            for ((account, level), registration) in page.iter().zip(ledger.query(query).await.map_err(to_ledger_error)?)
+            {
                 let sequence =
                     registration.map(|(sequence, _)| sequence).filter(|&sequence| sequence < order_entry.sequence);
-                matches.extend(sequence.map(|sequence| (sequence, (account.account_id, account.identity.clone()))));
+                let is_possible = *level == MatchLevel::Possible;
+                let identity = if is_possible { IdentityRecord::default() } else { account.identity.clone() };
+                matches.extend(sequence.map(|sequence| (is_possible, sequence, (account.account_id, identity))));
             }
         }
-        matches.sort_by_key(|(sequence, _)| *sequence);
+        matches.sort_by_key(|&(is_possible, sequence, _)| (is_possible, sequence));
         let omitted_count = matches.len().saturating_sub(MAX_ANSWER_ACCOUNTS) as u32;
-        let (sequences, accounts) = matches.into_iter().take(MAX_ANSWER_ACCOUNTS).unzip();
+        matches.truncate(MAX_ANSWER_ACCOUNTS);
+        matches.sort_by_key(|&(_, sequence, _)| sequence);
+        let (sequences, accounts) = matches.into_iter().map(|(_, sequence, account)| (sequence, account)).unzip();
         let registrations = fetch_entries(&ledger, sequences).await.map_err(to_ledger_error)?;
         let answer = PersonAnswer { accounts, omitted_count, unsearched_count };
         let digest = answer.compute_digest(order_id, self.bank);

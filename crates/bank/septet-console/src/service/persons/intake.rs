@@ -3,9 +3,10 @@
 use crate::{
     Result,
     error::require,
-    matching::{derive_identity_key, format_text_terms, parse_birth_date},
+    matching::{derive_identity_key, format_text_terms, is_placeholder_number, parse_birth_date},
     model::{IdentityRecord, Person},
     service::normalize_text,
+    time::get_date,
 };
 
 /// Returns `person` as every bank searches for it, or why an empty result would not show that it has no account.
@@ -39,6 +40,20 @@ pub(crate) fn normalize_person(person: &Person) -> Result<Person> {
     Ok(Person { name, date_of_birth, identity_number })
 }
 
+/// Like [`normalize_person`], for a maker's input. Earlier orders and other banks' clocks need not pass these checks.
+pub(crate) fn normalize_entered_person(person: &Person) -> Result<Person> {
+    let person = normalize_person(person)?;
+    let Person { name, date_of_birth, identity_number } = &person;
+    let is_future = date_of_birth.parse().is_ok_and(|date: jiff::civil::Date| date > get_date());
+    require!(!is_future, InvalidInput, "the date of birth {date_of_birth} is in the future");
+    require!(
+        !name.is_empty() || !is_placeholder_number(identity_number),
+        InvalidInput,
+        "the identity number {identity_number:?} is a placeholder; enter the name and the date of birth"
+    );
+    Ok(person)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -55,9 +70,14 @@ mod tests {
             (["", "1985-03-04", ""], "enter both"),
             (["???", "1985-03-04", ""], "no letter or digit"),
             (["", "", "--"], "no letter or digit"),
+            (["", "", "N/A"], "is a placeholder"),
+            (["Anna", "2965-05-05", ""], "is in the future"),
             (["Anna\u{202e}", "1985-03-04", ""], "control character"),
         ] {
-            assert!(normalize_person(&create_person(fields)).unwrap_err().message.contains(cause), "{fields:?}");
+            assert!(
+                normalize_entered_person(&create_person(fields)).unwrap_err().message.contains(cause),
+                "{fields:?}"
+            );
         }
     }
 

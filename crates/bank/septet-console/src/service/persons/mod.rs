@@ -10,7 +10,7 @@ use septet_config::BankDirectory;
 use septet_crypto::{BankId, SigningKey};
 use tokio::sync::SetOnce;
 
-pub(crate) use self::intake::normalize_person;
+pub(crate) use self::intake::{normalize_entered_person, normalize_person};
 use crate::{
     service::{
         Environment, audit::AuditLog, customers::Customers, ledger::Ledger, operations::Operations,

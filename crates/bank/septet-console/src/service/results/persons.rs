@@ -12,7 +12,10 @@ use super::{ROWS_EXTENSION, Results, check_collected};
 use crate::{
     Result,
     error::require,
-    matching::{derive_identity_key, has_same_name_and_birth, has_same_number, to_identity},
+    matching::{
+        MatchLevel, compare_name_and_birth, compare_records, derive_identity_key, has_same_number,
+        is_placeholder_number, to_identity,
+    },
     model::{AnswerStatus, CollectionProgress, FoundAccount, OrderRecord, PersonResult, SearchOutcome, ShareStatus},
     service::Officer,
     time::get_time_ms,
@@ -22,17 +25,24 @@ use crate::{
 fn summarize_bundle(bundle: &PersonBundle) -> PersonResult {
     let person = to_identity(&bundle.person.person);
     let (mut holder_numbers, mut accounts) = (BTreeMap::new(), Vec::new());
-    for (home_bank, account, identity) in bundle.list_accounts() {
-        let (holder, next_number) = (
-            (derive_identity_key(&identity.identity_number), identity.date_of_birth.clone()),
-            holder_numbers.len() + 1,
-        );
+    let mut records = Vec::from_iter(bundle.list_accounts().map(|(home_bank, account, identity)| {
+        (compare_records(&identity, &person) == MatchLevel::Certain, home_bank, account, identity)
+    }));
+    records.sort_by_key(|&(is_certain, ..)| !is_certain);
+    for (is_certain, home_bank, account, identity) in records {
+        // Without a number, nothing shows that two accounts have one holder.
+        let is_identified = is_certain && !is_placeholder_number(&identity.identity_number);
+        let holder = is_identified
+            .then(|| (derive_identity_key(&identity.identity_number), identity.date_of_birth.clone()))
+            .ok_or(account);
+        let next_number = holder_numbers.len() + 1;
         accounts.push(FoundAccount {
             account,
             home_bank,
             holder_number: *holder_numbers.entry(holder).or_insert(next_number),
+            is_certain,
             matches_identity_number: has_same_number(&identity, &person),
-            matches_name_and_birth: has_same_name_and_birth(&identity, &person),
+            matches_name_and_birth: compare_name_and_birth(&identity, &person) == MatchLevel::Certain,
             identity,
         });
     }
@@ -40,17 +50,20 @@ fn summarize_bundle(bundle: &PersonBundle) -> PersonResult {
     let classify_answer = |bank| match bundle.answers.get(&bank) {
         None => AnswerStatus::NoAnswer,
         Some(signed) if signed.answer.accounts.is_empty() => AnswerStatus::NoMatch,
-        Some(_) => AnswerStatus::Match,
+        Some(_) if accounts.iter().any(|found| found.home_bank == bank && found.is_certain) => AnswerStatus::Match,
+        Some(_) => AnswerStatus::PossibleMatch,
     };
+    let certain_holder_count = accounts.iter().rfind(|found| found.is_certain).map_or(0, |found| found.holder_number);
     PersonResult {
         person: bundle.person.person.clone(),
-        outcome: match holder_numbers.len() {
-            0 => SearchOutcome::NoMatch,
-            1 => SearchOutcome::OnePerson,
+        outcome: match (certain_holder_count, holder_numbers.len()) {
+            (_, 0) => SearchOutcome::NoMatch,
+            (1, 1) => SearchOutcome::OnePerson,
+            (0 | 1, _) => SearchOutcome::PossibleMatches,
             _ => SearchOutcome::SeveralPersons,
         },
-        accounts,
         answers: BankId::ALL.map(classify_answer).into(),
+        accounts,
         gaps: bundle.list_gaps(),
     }
 }

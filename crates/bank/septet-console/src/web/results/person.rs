@@ -16,7 +16,7 @@ use crate::{
     model::{AnswerStatus, FoundAccount, OrderRecord, PersonResult, SearchOutcome},
     service::Permission,
     web::{
-        components::{abbreviate_id, render_badge, render_table},
+        components::{abbreviate_id, capitalize, render_badge, render_table},
         form::{Fields, Submission},
         layout::render_page,
         session::Session,
@@ -35,28 +35,26 @@ fn render_outcome(result: &PersonResult) -> Markup {
 fn render_accounts(session: &Session, order: &OrderRecord, result: &PersonResult, is_selectable: bool) -> Markup {
     let render_cells = |found: &FoundAccount| {
         let FoundAccount { account, identity, .. } = found;
-        let is_match = found.matches_identity_number || found.matches_name_and_birth;
         html! {
             td {
                 @if is_selectable { label.inline {
                     input type="checkbox" name="account" value=(account) aria-label={ "Select " (abbreviate_id(account)) }
-                        checked[is_match && result.outcome == SearchOutcome::OnePerson];
+                        checked[found.is_certain && result.outcome != SearchOutcome::SeveralPersons];
                     code { (account) }
                 } } @else { code { (account) } }
                 small { (session.console.banks.get_bank_name_at(found.home_bank, order.committed_ms)) }
             }
             td {
+                @if identity.name.is_empty() { "Not disclosed" }
                 (identity.name) small { (identity.address) }
-                @if result.outcome == SearchOutcome::SeveralPersons { small { "Person " (found.holder_number) } }
+                @if found.is_certain && result.outcome == SearchOutcome::SeveralPersons { small { "Person " (found.holder_number) } }
             }
             td.nowrap { (identity.date_of_birth) }
             td { (identity.identity_number) }
-            td { @match (found.matches_identity_number, found.matches_name_and_birth) {
-                (true, true) => "Name, birth and number",
-                (true, false) => "Identity number only",
-                (false, true) => "Name and birth only",
-                (false, false) => (render_badge("error", "Does not match")),
-            } }
+            td {
+                @if found.is_certain { (capitalize(found.describe_match())) }
+                @else { (render_badge("warning", capitalize(found.describe_match()))) }
+            }
         }
     };
     html! { @if !result.accounts.is_empty() {
@@ -72,6 +70,7 @@ fn render_answers(session: &Session, order: &OrderRecord, result: &PersonResult)
                 th scope="row" { (session.console.banks.get_bank_name_at(bank, order.committed_ms)) }
                 td { @match answer {
                     AnswerStatus::Match => (render_badge("success", "Match")),
+                    AnswerStatus::PossibleMatch => (render_badge("warning", "Possible match")),
                     AnswerStatus::NoMatch => (render_badge("neutral", "No match")),
                     AnswerStatus::NoAnswer => (render_badge("warning", "No answer")),
                 } }
@@ -110,6 +109,9 @@ pub async fn show_accounts(session: Session, Path(order_id): Path<OrderId>) -> R
                 button.primary name="kind" value=(OrderKind::Statement) { "Disclose statements of selected" }
                 button.primary name="kind" value=(OrderKind::Hold) { "Hold an amount on selected" }
                 button name="kind" value=(OrderKind::Freeze) { "Freeze selected" }
+                @if result.accounts.iter().any(|found| !found.is_certain) {
+                    button name="kind" value=(OrderKind::Identify) { "Identify selected" }
+                }
             } }
         } }
         (render_answers(&session, order, &result))
