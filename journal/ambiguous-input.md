@@ -30,9 +30,8 @@ unknown heading costs a confirmation.
 
 ## Limits
 
-- Errors in two rows can cancel in the total.
 - A descriptive column can still have [a remark in the form of a name](bugs/open/remark-in-the-form-of-a-name.md).
-- A script that changes a formula's inputs, and does not ask for a calculation, leaves a result that a spreadsheet displays too.
+- [The outdated result of an unknown function](bugs/open/outdated-result-of-unknown-function.md) goes unnoticed.
 
 ## Currencies
 

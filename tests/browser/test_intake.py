@@ -160,6 +160,17 @@ def test_freeze_list_with_amounts_needs_a_confirmation(consoles: Consoles) -> No
     expect(page.locator("#warnings li")).to_contain_text("500.00")
 
 
+def test_shows_every_remark_of_a_column(consoles: Consoles) -> None:
+    remarks = ["see page 2", "only up to 500 EUR", "released by the court"]
+    rows = [f"{0x5A + index:02x}{'00' * 31},{remark}" for index, remark in enumerate(remarks)]
+    page = preview_freeze(consoles, "IN-REMARKS", ["Account,Remark", *rows])
+    for remark in remarks:
+        expect_text(page, remark)
+    page.get_by_label("despite 3 ambiguous rows").check()
+    send_to_checker(page)
+    expect(page.locator("#warnings li")).to_contain_text(remarks)
+
+
 def test_preview_names_the_cause_of_each_row(consoles: Consoles) -> None:
     accounts = [f"{number:02x}" + "00" * 31 for number in (0x32, 0x33)]
     rows = [

@@ -58,7 +58,7 @@ def enter_reveal(page: Page, references: list[str]) -> str:
     expect(page.get_by_role("row", name="Row 10 ")).to_contain_text("no entry with this number")
     expect(page.get_by_role("row", name="Row 11 ")).to_contain_text("Expected a payment reference")
     page.get_by_label("Leave out 2 invalid rows").check()
-    page.get_by_label("Use every valid target, despite 2 ambiguous rows").check()
+    page.get_by_label("Use every valid target, despite 6 ambiguous rows").check()
     return send_to_checker(page)
 
 

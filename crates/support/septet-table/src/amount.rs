@@ -11,6 +11,9 @@ const MAX_ROUNDING_ERROR: f64 = 1e-4;
 /// A spreadsheet keeps 15 significant digits.
 const MAX_MINOR_UNITS: f64 = 1e15;
 
+/// The most cells into which the commas of one amount can divide it.
+pub const MAX_AMOUNT_CELLS: u32 = 6;
+
 /// Returns the symbol of `currency`, or its code if it has no well-known symbol.
 pub fn get_symbol(currency: &Currency) -> &str {
     match currency.code.as_str() {
@@ -58,6 +61,54 @@ fn parse_displayed_number(text: &str, currency: &Currency) -> Option<f64> {
     let is_grouped = groups[1..].last().is_none_or(|group| group.len() == 3);
     let is_decimal = groups.iter().chain([&fraction]).all(|digits| digits.bytes().all(|byte| byte.is_ascii_digit()));
     format!("{}.{fraction}", groups.concat()).parse().ok().filter(|_| is_grouped && is_decimal)
+}
+
+/// Joins the texts of adjacent cells with commas. Returns the amount that they can be, if they have the syntax of one.
+///
+/// The amount is `None` if the ledger cannot pay it. Any unit after the last digit is ignored, as in `12,50Euro`.
+pub fn parse_joined_amount(texts: &[&str], currency: &Currency) -> Option<Option<Amount>> {
+    let text = texts.join(",");
+    let number = strip_symbol(&text, currency).trim_end_matches(|character: char| !character.is_ascii_digit());
+    if number.matches(',').count() < text.matches(',').count() || texts.contains(&"") {
+        return None;
+    }
+    match currency.parse_amount(number) {
+        Err(AmountError::Malformed { .. }) => None,
+        Err(AmountError::TooPrecise { .. }) if currency.decimals == 0 => None,
+        Err(AmountError::Ambiguous { .. }) => Some(currency.parse_amount(&number.replace(',', "")).ok()),
+        result => Some(result.ok()),
+    }
+}
+
+/// The notation of a list's amounts, which decides whether `1.250` has one meaning in a currency with three decimals.
+#[derive(Clone, Copy, Default)]
+pub struct AmountNotation {
+    has_ambiguous_point: bool,
+}
+
+impl AmountNotation {
+    /// Looks for a decimal comma, or for points between thousands, in all `amounts` of a list.
+    pub fn new<'a>(mut amounts: impl Iterator<Item = Field<'a>>, currency: &Currency) -> Self {
+        let is_continental = |Field { text, number }: Field<'_>| {
+            let has_decimal_comma = text.matches(',').count() == 1 && text.rfind(',') > text.rfind('.');
+            number.is_none() && (has_decimal_comma || text.matches('.').count() > 1)
+        };
+        Self { has_ambiguous_point: currency.decimals == 3 && amounts.any(is_continental) }
+    }
+
+    /// Fails if the one point of `amount` can separate thousands in this list.
+    pub fn check_point(self, amount: Field<'_>) -> Result<()> {
+        let digits = amount.text.trim_matches(|character: char| !character.is_ascii_digit());
+        let is_grouped = digits
+            .split_once('.')
+            .is_some_and(|(integer, fraction)| integer.len() <= 3 && !integer.starts_with('0') && fraction.len() == 3);
+        ensure!(
+            !(self.has_ambiguous_point && is_grouped && amount.number.is_none()),
+            "the point in {:?} can separate thousands, since other rows have decimal commas or such points",
+            amount.text
+        );
+        Ok(())
+    }
 }
 
 /// Returns the minor units of `field`. A number must be displayed as it is stored, and in no other unit.

@@ -1,12 +1,18 @@
 //! Finds records by the names in a header row.
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use crate::{
     Exclusion, Field, ReportedRow, RowLocation, Table, TableError,
-    remarks::has_remark,
+    remarks::{has_remark, is_plain_heading, report_commented_rows, report_ignored_cells},
     table::{Row, format_column_letters, truncate_text},
 };
+
+/// This alias is a postal address if the header has another heading for its column.
+const POSTAL_HEADING: &str = "address";
 
 /// A column that the caller expects. Headings match regardless of letter case, spaces and punctuation.
 #[derive(Clone, Copy, Debug)]
@@ -25,6 +31,8 @@ pub struct Record<'a, const N: usize> {
     /// The content of each requested column, which is empty if the row or the header lacks it.
     pub fields: [Field<'a>; N],
     row: Row<'a>,
+    /// The latest header above this row, if its columns differ from those of the first.
+    other_header: Option<Row<'a>>,
 }
 
 impl<'a, const N: usize> Record<'a, N> {
@@ -53,6 +61,16 @@ impl<'a, const N: usize> Record<'a, N> {
         self.row.is_comma_separated()
     }
 
+    /// Returns whether a comma without quotation marks on either side follows the cell in `column_index`.
+    pub fn precedes_unquoted_comma(&self, column_index: u32) -> bool {
+        self.is_comma_separated() && !self.row.is_quoted(column_index) && !self.row.is_quoted(column_index + 1)
+    }
+
+    /// Returns the position of a header above this row whose columns differ from those by which the row is read.
+    pub fn find_other_header(&self) -> Option<RowLocation> {
+        self.other_header.map(Row::get_location)
+    }
+
     /// Returns whether both rows are of a text file, and this one has more cells, counting empty ones.
     pub fn is_wider_than(&self, other: &Self) -> bool {
         self.row.is_wider_than(other.row)
@@ -76,6 +94,8 @@ pub struct Records<'a, const N: usize> {
     pub records: Vec<Record<'a, N>>,
     /// Each hidden row of the header's sheet, and the first row of every other sheet.
     pub skipped_rows: Vec<ReportedRow>,
+    /// Those of `column_indexes` whose column is optional.
+    optional_indexes: [Option<u32>; N],
 }
 
 /// A column that has content, and that the caller has not requested.
@@ -91,11 +111,6 @@ impl UnreadColumn<'_> {
     pub fn has_heading(&self, names: &[&str]) -> bool {
         matches_heading(self.heading, names)
     }
-
-    /// Returns the first cell that says more than a descriptive heading names, such as `Doe (left)` under `Name`.
-    pub fn find_remark(&self) -> Option<&(RowLocation, &str)> {
-        self.cells.iter().find(|(_, text)| has_remark(self.heading, text))
-    }
 }
 
 impl fmt::Display for UnreadColumn<'_> {
@@ -104,11 +119,67 @@ impl fmt::Display for UnreadColumn<'_> {
     }
 }
 
+fn iter_all_cells(row: Row<'_>) -> impl Iterator<Item = (u32, &str)> {
+    row.iter_cells().chain(row.iter_excluded_cells().map(|(index, text, _)| (index, text)))
+}
+
 impl<'a, const N: usize> Records<'a, N> {
+    /// Gives each record the optional values that are merged over it from an earlier record.
+    ///
+    /// A required value stays empty: an amount beside two rows can mean each of them or their sum.
+    pub fn fill_merged_cells(&mut self) {
+        let header_order = self.header.row.get_order();
+        for Record { fields, row, .. } in &mut self.records {
+            for (field, index) in fields.iter_mut().zip(self.optional_indexes) {
+                let source = index.and_then(|index| row.find_merge_source(index));
+                if let Some((index, source)) = index.zip(source.filter(|source| source.get_order() > header_order)) {
+                    *field = source.get_field(index);
+                }
+            }
+        }
+    }
+
+    /// Reports each of `records` with content in another column. In a column for which `is_descriptive` holds, only a
+    /// remark counts, such as `Doe (left)` under `Name`.
+    pub fn report_unread_cells(
+        &self,
+        records: &[&Record<'a, N>],
+        is_descriptive: impl Fn(&UnreadColumn<'a>) -> bool,
+    ) -> Vec<ReportedRow> {
+        let columns = self.list_unread_columns(records);
+        let columns =
+            BTreeMap::from_iter(columns.iter().map(|column| (column.index, (column.heading, is_descriptive(column)))));
+        let select_cell = |(index, text)| {
+            let &(heading, is_descriptive) = columns.get(&index)?;
+            (!is_descriptive || has_remark(heading, text)).then_some((index, heading, text))
+        };
+        let report_record = |record: &&Record<'a, N>| {
+            report_ignored_cells(record.row, &Vec::from_iter(iter_all_cells(record.row).filter_map(select_cell)))
+        };
+        records.iter().filter_map(report_record).collect()
+    }
+
+    /// Reports the notes in the header row, and each of `records` that is commented out.
+    ///
+    /// A note stands above an empty column, and is apart from the headings or is no plain one.
+    pub fn report_notes(&self, records: &[&Record<'a, N>], descriptive_headings: &[&str]) -> Vec<ReportedRow> {
+        let header = self.header.row;
+        let used_indexes =
+            BTreeSet::from_iter(records.iter().flat_map(|record| iter_all_cells(record.row)).map(|cell| cell.0));
+        let heading_indexes = BTreeSet::from_iter(iter_all_cells(header).map(|cell| cell.0));
+        let is_note = |&(index, text): &(u32, &str)| {
+            let is_apart = heading_indexes.first() != Some(&index) && !heading_indexes.contains(&(index - 1));
+            !used_indexes.contains(&index)
+                && !self.column_indexes.contains(&Some(index))
+                && (is_apart || !is_plain_heading(text, descriptive_headings))
+        };
+        let notes = Vec::from_iter(header.iter_cells().filter(is_note).map(|(index, text)| (index, "", text)));
+        let commented_rows = report_commented_rows(records.iter().map(|record| record.row));
+        report_ignored_cells(header, &notes).into_iter().chain(commented_rows).collect()
+    }
+
     /// Returns the other columns in which any of `records` has content.
     pub fn list_unread_columns(&self, records: &[&Record<'a, N>]) -> Vec<UnreadColumn<'a>> {
-        let iter_all_cells =
-            |row: Row<'a>| row.iter_cells().chain(row.iter_excluded_cells().map(|(index, text, _)| (index, text)));
         let headings: BTreeMap<_, _> = iter_all_cells(self.header.row).collect();
         let mut columns = BTreeMap::new();
         for record in records {
@@ -156,7 +227,9 @@ impl Column<'_> {
     }
 
     fn find_index(&self, header: Row<'_>) -> Result<Option<u32>, TableError> {
-        let mut headings = self.find_headings(header);
+        let is_postal = |text| matches_heading(text, &[POSTAL_HEADING]);
+        let has_other_heading = self.find_headings(header).any(|(_, text)| !is_postal(text));
+        let mut headings = self.find_headings(header).filter(|(_, text)| !(has_other_heading && is_postal(text)));
         match (headings.next(), headings.next()) {
             (Some((_, first)), Some((_, second))) => Err(TableError::DuplicateColumn {
                 location: header.get_location(),
@@ -210,6 +283,7 @@ impl Table {
         let create_record = |row| Record {
             fields: column_indexes.map(|index| index.map_or_else(Field::default, |index| Row::get_field(row, index))),
             row,
+            other_header: None,
         };
         let mut selection = Records {
             titles: Vec::new(),
@@ -217,7 +291,11 @@ impl Table {
             column_indexes,
             records: Vec::new(),
             skipped_rows: Vec::new(),
+            optional_indexes: std::array::from_fn(|index| {
+                column_indexes[index].filter(|_| !columns[index].is_required)
+            }),
         };
+        let mut other_header = None;
         let mut previous_sheet_index = None;
         for row in self.iter_all_rows() {
             let starts_sheet = previous_sheet_index.replace(row.get_sheet_index()) != Some(row.get_sheet_index());
@@ -235,13 +313,20 @@ impl Table {
                 selection.skipped_rows.push(row.create_report(exclusion));
             } else if row.get_order() < header.get_order() {
                 selection.titles.push(create_record(row));
-            } else if !row.has_same_cells(header) {
+            } else if row.has_same_cells(header) {
+                other_header = None;
+            } else {
                 // An unquoted `12,50` in a comma-separated file would otherwise be read as 12.
                 if self.is_text() && get_last_index(row) > last_header_index {
                     return Err(TableError::ExcessCells(row.get_location()));
                 }
                 check_exclusions(row, &column_indexes)?;
-                selection.records.extend((!is_blank).then(|| create_record(row)));
+                selection.records.extend((!is_blank).then(|| Record { other_header, ..create_record(row) }));
+                if columns.iter().all(|column| !column.is_required || column.find_headings(row).next().is_some()) {
+                    let is_same =
+                        |(column, &index): (&Column<'_>, &Option<u32>)| column.find_index(row).ok() == Some(index);
+                    other_header = Some(row).filter(|_| !columns.iter().zip(&column_indexes).all(is_same));
+                }
             }
         }
         Ok(selection)

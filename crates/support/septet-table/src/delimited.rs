@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use chardetng::{EncodingDetector, Iso2022JpDetection, Utf8Detection};
-use encoding_rs::{Encoding, UTF_16BE, UTF_16LE};
+use encoding_rs::{Encoding, UTF_8, UTF_16BE, UTF_16LE};
 
 use crate::{Field, Table, TableError};
 
@@ -26,7 +26,7 @@ fn detect_encoding(bytes: &[u8]) -> &'static Encoding {
 }
 
 pub(crate) fn read_text(bytes: &[u8]) -> Result<Table, TableError> {
-    let (text, _, _) = detect_encoding(bytes).decode(bytes);
+    let (text, encoding, _) = detect_encoding(bytes).decode(bytes);
     if text.contains('\0') || text.starts_with("%PDF-") {
         return Err(TableError::UnsupportedFormat);
     }
@@ -35,6 +35,7 @@ pub(crate) fn read_text(bytes: &[u8]) -> Result<Table, TableError> {
     let mut reader = create_reader(&text, delimiter);
     let (mut table, mut record) = (Table::default(), csv::StringRecord::new());
     table.is_comma_separated = delimiter == b',';
+    table.has_guessed_encoding = ![UTF_8, UTF_16LE, UTF_16BE].contains(&encoding);
     loop {
         let start = reader.position().clone();
         if !reader.read_record(&mut record).map_err(|_| TableError::UnsupportedFormat)? {
@@ -49,8 +50,18 @@ pub(crate) fn read_text(bytes: &[u8]) -> Result<Table, TableError> {
         for (column_index, cell) in (0..).zip(&record) {
             table.push_cell(row_number, column_index, Field { text: strip_quotes(cell), number: None }, None)?;
         }
-        table.set_delimiter_count(row_number, record.len().saturating_sub(1) as u32);
+        table.set_row_syntax(row_number, record.len().saturating_sub(1) as u32, &list_quote_flags(source, delimiter));
     }
+}
+
+/// Returns whether each cell of the row `source` starts with a quotation mark.
+fn list_quote_flags(source: &str, delimiter: u8) -> Vec<bool> {
+    let (mut flags, mut is_in_quotes) = (Vec::new(), false);
+    for part in source.trim_start_matches('\n').split(char::from(delimiter)) {
+        flags.extend((!is_in_quotes).then(|| part.starts_with('"')));
+        is_in_quotes ^= flags.last() == Some(&true) && part.matches('"').count() % 2 == 1;
+    }
+    flags
 }
 
 fn create_reader(text: &str, delimiter: u8) -> csv::Reader<&[u8]> {

@@ -17,7 +17,10 @@ use std::path::PathBuf;
 
 pub use columns::{Column, Record, Records, UnreadColumn, matches_heading};
 pub use list::{ALL_COLUMNS, List, ListFormat};
-pub use table::{Exclusion, Field, MAX_FILE_BYTES, MAX_ROW_COUNT, ReportedRow, RowLocation, Table, read_bounded_file};
+pub use table::{
+    Annotation, AnnotationKind, Exclusion, Field, MAX_FILE_BYTES, MAX_ROW_COUNT, ReportedRow, RowLocation, Table,
+    read_bounded_file,
+};
 pub use writer::{Cell, CsvWriter, write_csv, write_xlsx};
 
 /// The reason why a file cannot be read or written.

@@ -1,6 +1,6 @@
 //! A compact, format-independent representation of a file's non-empty cells.
 
-use std::{fmt, fs::File, io::Read as _, ops::Range, path::Path, sync::Arc};
+use std::{collections::BTreeMap, fmt, fs::File, io::Read as _, ops::Range, path::Path, sync::Arc};
 
 use crate::{TableError, delimited, workbook};
 
@@ -11,6 +11,8 @@ pub const MAX_ROW_COUNT: usize = 1 << 20;
 const MAX_CELL_COUNT: usize = 16 << 20;
 const MAX_TEXT_BYTES: usize = 256 << 20;
 const MAX_QUOTED_CHARACTERS: usize = 120;
+/// The end of a remark can decide its meaning, so a report quotes more of it.
+const MAX_REMARK_CHARACTERS: usize = 1000;
 
 /// The position of a row, as a spreadsheet shows it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,6 +89,28 @@ impl fmt::Display for ReportedRow {
     }
 }
 
+/// The kind of an [`Annotation`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AnnotationKind {
+    /// A cell's comment.
+    Comment,
+    /// A shape with text.
+    TextBox,
+    /// An image, a chart or a shape without text, which ends in `last_row_number`.
+    Graphic { last_row_number: u32 },
+    /// A formula whose stored result differs from what its inputs give.
+    OutdatedFormula,
+}
+
+/// What a workbook has beside the values of its cells, and can limit or cancel a row.
+#[derive(Clone, Debug)]
+pub struct Annotation {
+    /// What it is.
+    pub kind: AnnotationKind,
+    /// Its position and its text.
+    pub report: ReportedRow,
+}
+
 /// The content of a cell.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Field<'a> {
@@ -102,6 +126,8 @@ struct StoredCell {
     exclusion: Option<Exclusion>,
     /// Whether the text had one before it was trimmed.
     has_line_break: bool,
+    /// Whether a text file has the cell in quotation marks.
+    is_quoted: bool,
 }
 
 struct StoredRow {
@@ -119,7 +145,10 @@ pub struct Table {
     /// Empty for a text file.
     pub(crate) sheet_names: Vec<Arc<str>>,
     pub(crate) is_comma_separated: bool,
-    pub(crate) comments: Vec<ReportedRow>,
+    pub(crate) has_guessed_encoding: bool,
+    pub(crate) annotations: Vec<Annotation>,
+    /// The last row number of each merged range of several rows, by sheet index, column index and first row number.
+    pub(crate) merged_ranges: BTreeMap<(u32, u32, u32), u32>,
     text: String,
     cells: Vec<StoredCell>,
     /// The values of the numeric cells, in the order of their keys, which are indexes into `cells`.
@@ -131,6 +160,13 @@ pub struct Table {
 
 pub(crate) fn truncate_text(characters: impl Iterator<Item = char>) -> String {
     characters.take(MAX_QUOTED_CHARACTERS).collect()
+}
+
+pub(crate) fn truncate_remark(text: &str) -> String {
+    match text.char_indices().nth(MAX_REMARK_CHARACTERS) {
+        Some((offset, _)) => format!("{}…", &text[..offset]),
+        None => text.into(),
+    }
 }
 
 pub(crate) fn format_column_letters(column_index: u32) -> String {
@@ -171,9 +207,14 @@ impl Table {
         Self::read(&read_bounded_file(path, MAX_FILE_BYTES)?)
     }
 
-    /// Returns the first comments that a workbook attaches to the cells of its displayed sheets.
-    pub fn get_comments(&self) -> &[ReportedRow] {
-        &self.comments
+    /// Returns the comments and drawings of a workbook's displayed sheets, and its outdated formulas.
+    pub fn get_annotations(&self) -> &[Annotation] {
+        &self.annotations
+    }
+
+    /// Returns whether the file is text in a legacy code page, in which any character outside ASCII is a guess.
+    pub fn has_guessed_encoding(&self) -> bool {
+        self.has_guessed_encoding
     }
 
     /// Appends a cell to the last sheet. Cells must arrive row by row.
@@ -197,6 +238,7 @@ impl Table {
             text: text_start..self.text.len() as u32,
             exclusion,
             has_line_break: field.text.contains('\n'),
+            is_quoted: false,
         });
         self.numbers.extend(field.number.map(|number| (cell_index, number)));
         let sheet_index = self.sheet_names.len().saturating_sub(1) as u32;
@@ -216,10 +258,13 @@ impl Table {
         check_limit(self.rows.len(), MAX_ROW_COUNT, "rows")
     }
 
-    /// Sets the `delimiter_count` of the row that was just read, unless that row is blank.
-    pub(crate) fn set_delimiter_count(&mut self, row_number: u32, delimiter_count: u32) {
+    /// Completes the row of a text file that was just read, unless it is blank. `quote_flags` has a flag for each cell.
+    pub(crate) fn set_row_syntax(&mut self, row_number: u32, delimiter_count: u32, quote_flags: &[bool]) {
         if let Some(row) = self.rows.last_mut().filter(|row| row.row_number == row_number) {
             row.delimiter_count = delimiter_count;
+            for cell in &mut self.cells[row.cells.start as usize..] {
+                cell.is_quoted = quote_flags.get(cell.column_index as usize) == Some(&true);
+            }
         }
     }
 
@@ -292,16 +337,44 @@ impl<'a> Row<'a> {
         self.iter_cells().find(|&(index, _)| index == column_index).map_or("", |(_, text)| text)
     }
 
-    pub fn has_line_break(self, column_index: u32) -> bool {
+    fn find_stored_cell(self, column_index: u32) -> Option<&'a StoredCell> {
         let cells = &self.table.cells[self.stored.cells.start as usize..self.stored.cells.end as usize];
-        cells
-            .binary_search_by_key(&column_index, |cell| cell.column_index)
-            .is_ok_and(|index| cells[index].has_line_break)
+        cells.binary_search_by_key(&column_index, |cell| cell.column_index).ok().map(|index| &cells[index])
+    }
+
+    pub fn has_line_break(self, column_index: u32) -> bool {
+        self.find_stored_cell(column_index).is_some_and(|cell| cell.has_line_break)
+    }
+
+    pub fn is_quoted(self, column_index: u32) -> bool {
+        self.find_stored_cell(column_index).is_some_and(|cell| cell.is_quoted)
+    }
+
+    /// Returns the number of the last row over which the cell in `column_index` is merged, if that is a later row.
+    pub fn find_last_merged_row(self, column_index: u32) -> Option<u32> {
+        self.table.merged_ranges.get(&(self.stored.sheet_index, column_index, self.stored.row_number)).copied()
+    }
+
+    /// Returns the earlier row whose cell in `column_index` is merged over this row.
+    pub fn find_merge_source(self, column_index: u32) -> Option<Self> {
+        let (table, &StoredRow { sheet_index, row_number, .. }) = (self.table, self.stored);
+        let mut ranges =
+            table.merged_ranges.range((sheet_index, column_index, 0)..(sheet_index, column_index, row_number));
+        let (&(.., first_number), _) = ranges.next_back().filter(|&(_, &last_number)| last_number >= row_number)?;
+        let index =
+            table.rows.binary_search_by_key(&(sheet_index, first_number), |row| (row.sheet_index, row.row_number));
+        index.ok().map(|index| Self { table, stored: &table.rows[index] })
     }
 
     pub fn get_field(self, column_index: u32) -> Field<'a> {
         let numbers = &self.table.numbers;
-        let mut cells = self.iter_stored_cells().filter(|(_, cell, _)| cell.exclusion.is_none());
+        // A merged cell stays visible beside its other rows if its own row is hidden.
+        let is_displayed = |cell: &StoredCell| {
+            cell.exclusion.is_none_or(|exclusion| {
+                exclusion == Exclusion::HiddenRow && self.find_last_merged_row(column_index).is_some()
+            })
+        };
+        let mut cells = self.iter_stored_cells().filter(|(_, cell, _)| is_displayed(cell));
         cells.find(|(_, cell, _)| cell.column_index == column_index).map_or_else(Field::default, |(key, _, text)| {
             let index = numbers.binary_search_by_key(&key, |&(cell_index, _)| cell_index);
             Field { text, number: index.ok().map(|index| numbers[index].1) }

@@ -55,19 +55,22 @@ fn reports_a_row_that_can_be_shifted_or_valid() {
 }
 
 #[test]
-fn reports_each_ignored_column_that_can_limit_the_list() {
-    for (text, expected_cell, expected_column) in [
-        ("Item,Amount\n#1,\n#2,500.00\n#3,70.00", "500.00", "column B (\"Amount\") is"),
-        ("Betrag;Item\n1;#1", "1", "column A (\"Betrag\") is"),
-        ("Name,Item,Status\nRoe,#1,released", "released", "column C (\"Status\") is"),
-        ("Item,Note\n#1,\n#2,up to EUR 500", "up to EUR 500", "column B (\"Note\") is"),
-        ("Item,Note\n#1,\n#2,released", "released", "column B (\"Note\") is"),
-        ("#1,500\n#2,70", "500", "column B is"),
-        ("500,#1\n70,#2", "500", "column A is"),
+fn reports_each_ignored_cell_that_can_limit_the_list() {
+    for (text, expected_cells, expected_column) in [
+        ("Item,Amount\n#1,\n#2,500.00\n#3,70.00", &["500.00", "70.00"][..], "column B (\"Amount\") is"),
+        ("Betrag;Item\n1;#1", &["1"], "column A (\"Betrag\") is"),
+        ("Name,Item,Status\nRoe,#1,released", &["released"], "column C (\"Status\") is"),
+        ("Item,Note\n#1,\n#2,up to EUR 500", &["up to EUR 500"], "column B (\"Note\") is"),
+        ("Item,Note\n#1,see page 2\n#2,released", &["see page 2", "released"], "column B (\"Note\") is"),
+        ("Item,Name\n#1,Roe (Berlin)\n#2,Poe\n#3,Doe (released)", &["Roe (Berlin)", "Doe (released)"], "column B"),
+        ("Item,Amount,Note\n#1,5,void", &["5 | void"], "column B (\"Amount\") and column C (\"Note\") are"),
+        ("Name,Item\nRoe,#1\n// Doe,#2", &["// Doe | #2"], "the row counts, although it starts with a comment"),
+        ("#1,500\n#2,70", &["500", "70"], "column B is"),
+        ("500,#1\n70,#2", &["500", "70"], "column A is"),
     ] {
         let ambiguities = extract_list(text, None).ambiguities;
-        let [report] = &ambiguities[..] else { panic!("{text:?}: {ambiguities:?}") };
-        assert!(report.text == expected_cell && report.cause.starts_with(expected_column), "{report}");
+        assert_eq!(Vec::from_iter(ambiguities.iter().map(|report| &report.text)), expected_cells, "{text:?}");
+        assert!(ambiguities.iter().all(|report| report.cause.starts_with(expected_column)), "{ambiguities:?}");
     }
 }
 
@@ -153,6 +156,8 @@ fn reports_a_remark_in_a_descriptive_column() {
         ("Name", "RELEASED"),
         ("Name", "Do Not Freeze"),
         ("Name", "Doe*"),
+        ("Name", "Doe (Released) Ltd"),
+        ("Name", "Nur 500"),
         ("Name", "Doe €500"),
         ("Holder", "doe aufgehoben"),
         ("Case", "12 O 345/26 withdrawn"),
@@ -174,6 +179,8 @@ fn reports_no_plain_value_of_a_descriptive_column() {
         ("Name", "Jeanne d'Arc"),
         ("Name", "Omar al-Farouk"),
         ("Name", "Do Thi Lan"),
+        ("Name", "Nur Doe née Roe"),
+        ("Name", "Sample (Holding) sp. z o.o."),
         ("Name", "山田 太郎"),
         ("Company", "Smith & Sons (UK) Limited"),
         ("Owner", "Bank of the West plc"),
@@ -204,4 +211,15 @@ fn reports_each_comment_of_a_displayed_sheet() {
     assert_eq!((get_items(&list), list_row_numbers(&list.ambiguities)), (vec![1, 2], vec![2, 3]));
     let report = &list.ambiguities[1];
     assert!(report.text == "released & closed" && report.cause.contains("cell A3"), "{report}");
+}
+
+#[test]
+fn reports_a_text_box_and_the_rows_of_a_merged_remark() {
+    let mut workbook = rust_xlsxwriter::Workbook::new();
+    let sheet = workbook.add_worksheet().write_column(0, 0, ["Item", "#1", "#2"]).unwrap();
+    sheet.merge_range(1, 1, 2, 1, "released", &rust_xlsxwriter::Format::new()).unwrap();
+    sheet.insert_shape(2, 0, &rust_xlsxwriter::Shape::textbox().set_text("Row 3\nis void")).unwrap();
+    let list = Table::read(&workbook.save_to_buffer().unwrap()).unwrap().extract_list(&FORMAT, None).unwrap();
+    let reports = Vec::from_iter(list.ambiguities.iter().map(|report| (report.location.row_number, &*report.text)));
+    assert_eq!(reports, [(2, "released (merged down to row 3)"), (3, "Row 3 is void")]);
 }

@@ -66,6 +66,10 @@ fn reports_items_that_are_not_displayed() {
 fn create_formula_workbook(attributes: &str) -> Vec<u8> {
     let mut workbook = Workbook::new();
     workbook.add_worksheet().write(0, 0, Formula::new("B1").set_result(format_id(11))).unwrap();
+    save_with_settings(workbook, attributes)
+}
+
+fn save_with_settings(mut workbook: Workbook, attributes: &str) -> Vec<u8> {
     let mut source = zip::ZipArchive::new(Cursor::new(workbook.save_to_buffer().unwrap())).unwrap();
     let mut output = zip::ZipWriter::new(Cursor::new(Vec::new()));
     for index in 0..source.len() {
@@ -75,6 +79,61 @@ fn create_formula_workbook(attributes: &str) -> Vec<u8> {
         output.write_all(content.as_bytes()).unwrap();
     }
     output.finish().unwrap().into_inner()
+}
+
+/// Returns how many annotations a calculated workbook has if `formula` has the stored `result`.
+fn count_outdated_formulas(formula: &str, result: &str) -> usize {
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet().write_row(0, 0, [40.0, 12.5, 1.005]).unwrap().write(0, 3, "doe").unwrap();
+    sheet.write(1, 0, Formula::new(formula).set_result(result)).unwrap();
+    let sheet = workbook.add_worksheet().set_name("Staff's list").unwrap();
+    sheet.write_column(0, 0, ["Roe", "Doe", "Doe"]).unwrap().write_column(0, 1, ["a", "b", "c"]).unwrap();
+    Table::read(&save_with_settings(workbook, "")).unwrap().get_annotations().len()
+}
+
+#[test]
+fn reports_a_formula_whose_inputs_have_changed() {
+    for (formula, result) in [
+        ("A1*B1", "500"),
+        ("+$A$1 - -B1*(2+Z9)/5", "45"),
+        ("A1*(1-10%)", "36"),
+        ("SUM(A1:B1,D1,7)", "59.5"),
+        ("MAX(A1:D1)-MIN(B:B)", "27.5"),
+        ("ROUND(C1,2)+ROUNDDOWN(B1,0)+ROUNDUP(-B1,-1)", "-6.99"),
+        (r#"IF(D1="DOE",ABS(-A1),B1/Z9)"#, "40"),
+        (r#"IF(A1<>40,1,IF(B1>=12.5,2,3))"#, "2"),
+        (r#"D1&" ""x"" "&A1"#, r#"doe "x" 40"#),
+        ("VLOOKUP(D1,'Staff''s list'!$A:$B,2,FALSE)", "b"),
+        ("XLOOKUP(D1,'Staff''s list'!A1:A3,'Staff''s list'!B1:B3)", "b"),
+        (r#"IFERROR(VLOOKUP(A1,'Staff''s list'!A1:B3,2,0),"none")"#, "none"),
+    ] {
+        assert_eq!([result, "77"].map(|result| count_outdated_formulas(formula, result)), [0, 1], "{formula}");
+    }
+}
+
+#[test]
+fn reports_no_formula_that_it_cannot_evaluate() {
+    let nested_formula = format!("{}1{}", "(".repeat(2000), ")".repeat(2000));
+    for formula in [
+        "Rate*A1",
+        "A1^2",
+        "1E+2",
+        "[1]Sheet1!A1",
+        "Staff[Pay]",
+        "A1:B1*2",
+        "D1+1",
+        "IFERROR(TODAY(),1)",
+        "VLOOKUP(D1,A1:B1,2)",
+        &nested_formula,
+    ] {
+        assert_eq!(count_outdated_formulas(formula, "77"), 0, "{formula}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the outdated result is not reported")]
+fn known_issue_reports_an_outdated_result_of_any_function() {
+    assert!(count_outdated_formulas("SUMPRODUCT(A1:B1,A1:B1)", "77") > 0, "the outdated result is not reported");
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use rand::RngExt as _;
 use rand_chacha::ChaCha8Rng;
 use septet_crypto::{AccountId, BankId};
-use septet_evidence::holds::{BatchContent, HoldBundle, HoldList, HoldTerms, ListEntry, SignedBatch};
+use septet_evidence::holds::{BatchContent, HoldBundle, HoldList, HoldTerms, ListContext, ListEntry, SignedBatch};
 use septet_fixtures::{create_genesis, derive_result_key};
 use septet_ledger::{CommitteeChain, Genesis, HoldId, OrderKind};
 use std::sync::LazyLock;
@@ -20,7 +20,13 @@ static GENESIS: LazyLock<Genesis> = LazyLock::new(|| create_genesis(None));
 
 /// The valid rows of every list make an action.
 fn check_list(input: &[u8]) -> bool {
-    let Ok(list) = HoldList::read(input, OrderKind::LiftHold, &GENESIS.currency) else { return false };
+    let context = ListContext {
+        kind: OrderKind::LiftHold,
+        currency: &GENESIS.currency,
+        case_number: "1",
+        version: Default::default(),
+    };
+    let Ok(list) = HoldList::read(input, &context) else { return false };
     let rows = list.rows.iter().map(|row| (row, Default::default(), 0));
     assert!(HoldTerms::LiftHold.build_action(rows, Default::default()).is_some());
     list.invalid_rows.is_empty()

@@ -2,16 +2,32 @@
 //!
 //! The file is the document of its order, so every bank has it, and compares the order's rows with it.
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{Digest, LedgerId, decode, encode, hash_value};
 use septet_escrow::{ResultPublicKey, ResultSecretKey, ResultSignature};
 use septet_ledger::{CaseReference, Genesis, Order, OrderKind};
 use sha2::{Digest as _, Sha256};
 
-use super::{HoldList, HoldTerms, ListedRow, OrderRow, RowCase, RowStatus, list_order_rows};
+use super::{HoldList, HoldTerms, ListContext, ListVersion, ListedRow, OrderRow, RowCase, RowStatus, list_order_rows};
 
-const MAGIC: &[u8] = b"septet/court-batch/v1\n";
+const VERSIONS: [ListVersion; 2] = [ListVersion::V1, ListVersion::V2];
+const MAX_REPORTED_AMBIGUITIES: usize = 100;
+
+/// Returns the first line of a batch, which is also the domain of its digest.
+fn get_domain(version: ListVersion) -> &'static str {
+    match version {
+        ListVersion::V1 => "septet/court-batch/v1",
+        ListVersion::V2 => "septet/court-batch/v2",
+    }
+}
+
+/// Returns the version of the batch in `bytes`, and what follows its first line.
+fn strip_magic(bytes: &[u8]) -> Option<(ListVersion, &[u8])> {
+    let strip_line =
+        |version| Some((version, bytes.strip_prefix(get_domain(version).as_bytes())?.strip_prefix(b"\n")?));
+    VERSIONS.into_iter().find_map(strip_line)
+}
 
 /// What a court signs.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -31,8 +47,22 @@ pub struct BatchContent {
 }
 
 impl BatchContent {
-    fn compute_digest(&self) -> Digest {
-        hash_value("septet/court-batch/v1", self)
+    fn compute_digest(&self, version: ListVersion) -> Digest {
+        hash_value(get_domain(version), self)
+    }
+
+    /// No officer can compare thousands of rows with the court's intent, so an ambiguous list is refused.
+    fn read_list(&self, version: ListVersion, genesis: &Genesis) -> Result<HoldList> {
+        let (kind, currency, case_number) = (self.terms.get_kind(), &genesis.currency, &self.case.case_number);
+        let list = HoldList::read(&self.list, &ListContext { kind, currency, case_number, version })?;
+        let causes = list.ambiguities.iter().take(MAX_REPORTED_AMBIGUITIES).map(|ambiguity| format!("\n{ambiguity}"));
+        ensure!(
+            list.ambiguities.is_empty(),
+            "the batch's list must have only its header and its rows, with no remark; ambiguous rows: {}{}",
+            list.ambiguities.len(),
+            String::from_iter(causes)
+        );
+        Ok(list)
     }
 }
 
@@ -42,47 +72,48 @@ pub struct SignedBatch {
     /// The batch.
     pub content: BatchContent,
     signature: ResultSignature,
+    #[borsh(skip)]
+    version: ListVersion,
 }
 
 impl SignedBatch {
     /// Signs `content` with a court's key.
     pub fn sign(content: BatchContent, court_key: &ResultSecretKey) -> Self {
-        Self { signature: court_key.sign(&content.compute_digest()), content }
+        Self::sign_version(content, ListVersion::default(), court_key)
+    }
+
+    pub(super) fn sign_version(content: BatchContent, version: ListVersion, court_key: &ResultSecretKey) -> Self {
+        Self { signature: court_key.sign(&content.compute_digest(version)), content, version }
     }
 
     /// Returns the content of the file.
     pub fn to_bytes(&self) -> Vec<u8> {
-        [MAGIC, &encode(self)].concat()
+        [get_domain(self.version).as_bytes(), b"\n", &encode(self)].concat()
     }
 
     /// Returns whether `bytes` claim to be a signed batch.
     pub fn has_magic(bytes: &[u8]) -> bool {
-        bytes.starts_with(MAGIC)
+        strip_magic(bytes).is_some()
     }
 
     /// Decodes the output of [`Self::to_bytes`].
     pub fn from_bytes(bytes: &[u8]) -> Result<Self> {
-        let bytes = bytes.strip_prefix(MAGIC).context("the file is not a batch from `septet audit sign-batch`")?;
-        decode(bytes).context("the signed batch is damaged or incomplete")
+        let (version, bytes) = strip_magic(bytes).context("the file is not a batch from `septet audit sign-batch`")?;
+        Ok(Self { version, ..decode(bytes).context("the signed batch is damaged or incomplete")? })
     }
 
     /// Verifies the signature and reads the list. The caller must check that the signer's key is the court's.
-    ///
-    /// No officer can compare thousands of rows with the court's intent, so an ambiguous list is refused.
     pub fn verify(self, genesis: &Genesis) -> Result<VerifiedBatch> {
         let (content, ledger_id) = (&self.content, genesis.get_ledger_id());
-        let court_key = self.signature.find_signer(&content.compute_digest());
+        let court_key = self.signature.find_signer(&content.compute_digest(self.version));
         let court_key =
             court_key.context("the batch's signature is invalid, so the file has changed since it was signed")?;
         ensure!(content.ledger_id == ledger_id, "the batch is for ledger {}, expected {ledger_id}", content.ledger_id);
-        let list = HoldList::read(&content.list, content.terms.get_kind(), &genesis.currency)?;
-        if let Some(ambiguity) = list.ambiguities.first() {
-            bail!("the batch's list must have only its header and its rows; {ambiguity}");
-        }
+        let list = content.read_list(self.version, genesis)?;
         let document_hash = Digest(Sha256::digest(self.to_bytes()).into());
         // The ledger shows the document's hash, but not the signature.
         let salt_seed = hash_value("septet/row-salt-seed/v1", &self.signature);
-        Ok(VerifiedBatch { content: self.content, court_key, list, document_hash, salt_seed })
+        Ok(VerifiedBatch { content: self.content, court_key, list, version: self.version, document_hash, salt_seed })
     }
 }
 
@@ -94,11 +125,29 @@ pub struct VerifiedBatch {
     pub court_key: ResultPublicKey,
     /// Its rows.
     pub list: HoldList,
+    version: ListVersion,
     document_hash: Digest,
     salt_seed: Digest,
 }
 
 impl VerifiedBatch {
+    /// Fails if the current rules read any valid row in another way. Only a new order needs this check.
+    pub fn check_current_rules(&self, genesis: &Genesis) -> Result<()> {
+        if self.version == ListVersion::default() {
+            return Ok(());
+        }
+        let current_rows = self.content.read_list(ListVersion::default(), genesis)?.rows;
+        for row in &self.list.rows {
+            let index = current_rows.binary_search_by(|other| other.location.cmp(&row.location));
+            ensure!(
+                index.is_ok_and(|index| current_rows[index] == *row),
+                "the batch has format version 1, which misreads {}; the court must sign it again with this release",
+                row.location
+            );
+        }
+        Ok(())
+    }
+
     /// Returns the case of `row`. Its hash differs from that of every other row.
     pub fn derive_case(&self, row: &ListedRow) -> RowCase {
         RowCase {

@@ -1,15 +1,15 @@
 //! Reads a court's list of holds, lifts or seizures. Each value is understood exactly, or its row is invalid.
 //!
-//! The result depends only on the file and the currency, because every bank reads a signed batch by itself.
+//! The result depends only on the file and its [`ListContext`], because every bank reads a signed batch by itself.
 
-use std::collections::BTreeMap;
+use std::{cmp::Ordering, collections::BTreeMap};
 
 use anyhow::{Context as _, Result, anyhow, bail, ensure};
 use septet_crypto::{AccountId, Amount, parse_pasted_text};
 use septet_ledger::{AmountError, Currency, HoldId, MAX_CASE_TEXT_BYTES, MAX_HOLD_ROWS, OrderKind};
 use septet_table::{
-    Column, Field, Record, ReportedRow, RowLocation, Table,
-    amount::{check_heading, get_symbol, parse_amount},
+    AnnotationKind, Column, Field, Record, Records, ReportedRow, RowLocation, Table,
+    amount::{AmountNotation, MAX_AMOUNT_CELLS, check_heading, get_symbol, parse_amount, parse_joined_amount},
 };
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -26,24 +26,57 @@ const AMOUNT_INDEX: usize = 1;
 const DESCRIPTIVE_HEADINGS: &[&str] = &["name", "debtor", "date of birth", "no"];
 const MAX_QUOTED_CHARACTERS: usize = 120;
 
-/// One element of a list in JSON. A missing value is an empty cell.
+/// The rules by which a list is read. A signed batch states them, so that its rows never change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ListVersion {
+    /// The rules of release 0.4.0, which ignore merged cells and drawings, and accept some divided amounts.
+    V1,
+    /// The current rules.
+    #[default]
+    V2,
+}
+
+/// All that decides the meaning of a list, apart from its file.
+#[derive(Clone, Copy, Debug)]
+pub struct ListContext<'a> {
+    /// The kind of the order.
+    pub kind: OrderKind,
+    /// The ledger's currency.
+    pub currency: &'a Currency,
+    /// The order's case, which is that of each row that names none.
+    pub case_number: &'a str,
+    /// The rules.
+    pub version: ListVersion,
+}
+
+/// One element of a list in JSON. A missing value or `null` is an empty cell.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct ListEntry {
     /// An account id or an address.
+    #[serde(deserialize_with = "deserialize_text")]
     pub account: String,
     /// A decimal number in currency units, or `all`. It is text, so that nobody takes it for minor units.
+    #[serde(deserialize_with = "deserialize_text")]
     pub amount: String,
     /// The ledger's currency.
+    #[serde(deserialize_with = "deserialize_text")]
     pub currency: String,
     /// The case number.
+    #[serde(deserialize_with = "deserialize_text")]
     pub case: String,
     /// The id of the hold to lift or seize.
+    #[serde(deserialize_with = "deserialize_text")]
     pub hold: String,
     /// The priority of a new hold, as text or as a number.
     pub priority: Value,
     /// The expiry of a new hold, with an offset.
+    #[serde(deserialize_with = "deserialize_text")]
     pub expiry: String,
+}
+
+fn deserialize_text<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<String, D::Error> {
+    Option::deserialize(deserializer).map(Option::unwrap_or_default)
 }
 
 impl ListEntry {
@@ -89,6 +122,16 @@ pub struct HoldList {
     pub ambiguities: Vec<ReportedRow>,
 }
 
+/// Rewrites the forms in which common programs export a priority and an expiry, such as `10.0` and `17:00:00 +0100`.
+fn normalize_terms<'a>(priority: &'a str, expiry: &str) -> (&'a str, String) {
+    let expiry = match expiry.rsplit_once(' ') {
+        Some((time, "UTC" | "GMT" | "Z")) => format!("{time}Z"),
+        Some((time, offset)) if offset.starts_with(['+', '-']) => format!("{time}{offset}"),
+        _ => expiry.to_owned(),
+    };
+    (priority.strip_suffix(".0").filter(|digits| !digits.is_empty()).unwrap_or(priority), expiry)
+}
+
 fn parse_expiry(text: &str) -> Result<u64> {
     // The banks' time zone databases can differ, and a zone would otherwise be ignored beside the offset.
     let timestamp = text.parse::<jiff::Timestamp>().ok().filter(|_| !text.contains('['));
@@ -109,13 +152,13 @@ fn parse_row_amount(field: Field<'_>, kind: OrderKind, currency: &Currency) -> R
     Ok(Some(amount))
 }
 
-fn parse_row(
-    location: RowLocation,
-    fields: [Field<'_>; COLUMN_COUNT],
-    kind: OrderKind,
-    currency: &Currency,
-) -> Result<ListedRow> {
+fn parse_row(location: RowLocation, fields: [Field<'_>; COLUMN_COUNT], context: &ListContext<'_>) -> Result<ListedRow> {
+    let ListContext { kind, currency, version, .. } = *context;
     let [account, _, code, case, hold, priority, expiry] = fields.map(|field| field.text);
+    let (priority, expiry) = match version {
+        ListVersion::V1 => (priority, expiry.to_owned()),
+        ListVersion::V2 => normalize_terms(priority, expiry),
+    };
     let account = parse_account(account).map_err(|cause| anyhow!(cause))?;
     ensure!(
         ["", get_symbol(currency), &currency.code].iter().any(|name| name.eq_ignore_ascii_case(code)),
@@ -137,7 +180,7 @@ fn parse_row(
         let priority = if priority.is_empty() { Ok(DEFAULT_PRIORITY) } else { priority.parse() }
             .with_context(|| format!("the priority is {priority:?}, expected a number from 0 to {}", u16::MAX))?;
         row.priority = Some(priority);
-        row.expiry_ms = (!expiry.is_empty()).then(|| parse_expiry(expiry)).transpose()?;
+        row.expiry_ms = (!expiry.is_empty()).then(|| parse_expiry(&expiry)).transpose()?;
     } else {
         ensure!(
             priority.is_empty() && expiry.is_empty(),
@@ -148,14 +191,38 @@ fn parse_row(
     Ok(row)
 }
 
-/// Fails if an unquoted delimiter inside a value can have given `record` another amount.
-fn check_delimiters(
+/// Fails if `record` is also a valid row when its amount and the following cells are one value.
+fn check_divided_amount(
     record: &Record<'_, COLUMN_COUNT>,
-    header: &Record<'_, COLUMN_COUNT>,
+    column_indexes: &[Option<u32>; COLUMN_COUNT],
     amount_index: u32,
-    currency: &Currency,
+    context: &ListContext<'_>,
 ) -> Result<()> {
-    ensure!(!record.is_wider_than(header), "the row has more cells than the header; quote values with the delimiter");
+    let mut texts = vec![record.get_cell(amount_index)];
+    for shift in (1..MAX_AMOUNT_CELLS).take_while(|shift| record.precedes_unquoted_comma(amount_index + shift - 1)) {
+        texts.push(record.get_cell(amount_index + shift));
+        let get_shifted_field = |index: u32| {
+            let text = match index.cmp(&amount_index) {
+                Ordering::Less => record.get_cell(index),
+                Ordering::Equal => "1",
+                Ordering::Greater => record.get_cell(index + shift),
+            };
+            Field { text, number: None }
+        };
+        let fields = column_indexes.map(|index| index.map(get_shifted_field).unwrap_or_default());
+        ensure!(
+            parse_joined_amount(&texts, context.currency).is_none()
+                || parse_row(record.get_location(), fields, context).is_err(),
+            "\"{}\" can be one amount or two cells; write the amount like {}, or separate the cells with semicolons",
+            texts.join(","),
+            context.currency.format_example()
+        );
+    }
+    Ok(())
+}
+
+/// The check of [`ListVersion::V1`] that [`check_divided_amount`] replaces.
+fn check_divided_amount_v1(record: &Record<'_, COLUMN_COUNT>, amount_index: u32, currency: &Currency) -> Result<()> {
     let (amount, next) = (record.get_cell(amount_index), record.get_cell(amount_index + 1));
     let digits = next.split(|character: char| !character.is_ascii_digit()).next().unwrap_or_default();
     let can_join = !digits.is_empty()
@@ -171,19 +238,45 @@ fn check_delimiters(
     Ok(())
 }
 
+fn read_record(
+    record: &Record<'_, COLUMN_COUNT>,
+    selection: &Records<'_, COLUMN_COUNT>,
+    notation: AmountNotation,
+    context: &ListContext<'_>,
+) -> Result<ListedRow> {
+    let Some(amount_index) = selection.column_indexes[AMOUNT_INDEX] else { bail!("the list has no amount column") };
+    ensure!(
+        !record.is_wider_than(&selection.header),
+        "the row has more cells than the header; quote values with the delimiter"
+    );
+    if context.version == ListVersion::V1 {
+        check_divided_amount_v1(record, amount_index, context.currency)?;
+    } else if let Some(location) = record.find_other_header() {
+        bail!("the header in {location} has other columns than the first; give all parts of the list one header");
+    } else {
+        check_divided_amount(record, &selection.column_indexes, amount_index, context)?;
+        notation.check_point(record.fields[AMOUNT_INDEX])?;
+    }
+    parse_row(record.get_location(), record.fields, context)
+}
+
 impl HoldList {
-    /// Reads a CSV, XLSX or JSON list for an order of `kind`. An error means that no row can be read.
-    pub fn read(bytes: &[u8], kind: OrderKind, currency: &Currency) -> Result<Self> {
+    /// Reads a CSV, XLSX or JSON list. An error means that no row can be read.
+    pub fn read(bytes: &[u8], context: &ListContext<'_>) -> Result<Self> {
         ensure!(bytes.len() <= MAX_LIST_BYTES, "the list has {} bytes, and the limit is {MAX_LIST_BYTES}", bytes.len());
         let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes).trim_ascii_start();
         let mut list = match text.first() {
-            Some(b'[' | b'{') => Self::read_json(text, kind, currency)?,
-            _ => Self::read_table(&Table::read(bytes)?, kind, currency)?,
+            Some(b'[' | b'{') => Self::read_json(text, context)?,
+            _ => Self::read_table(&Table::read(bytes)?, context)?,
         };
         let mut first_locations = BTreeMap::new();
         list.retain_rows(|row| {
             // One case can hold several accounts, and one account can be held in several cases.
-            let key = (row.account, row.hold_id.ok_or_else(|| row.case_number.clone()));
+            let case_number = match context.version {
+                ListVersion::V1 => row.case_number.clone(),
+                ListVersion::V2 => Some(row.case_number.as_deref().unwrap_or(context.case_number).to_lowercase()),
+            };
+            let key = (row.account, row.hold_id.ok_or(case_number));
             let first = first_locations.entry(key).or_insert_with(|| row.location.clone());
             let subject = if row.hold_id.is_some() { "hold" } else { "account and case" };
             (*first == row.location).then_some(()).ok_or_else(|| format!("{first} has the same {subject}"))
@@ -209,12 +302,17 @@ impl HoldList {
         Ok(())
     }
 
-    fn read_json(text: &[u8], kind: OrderKind, currency: &Currency) -> Result<Self> {
+    fn read_json(text: &[u8], context: &ListContext<'_>) -> Result<Self> {
         // An empty element has 2 bytes in the file and about 200 in memory, so the elements are counted first.
         let describe_failure = || "the list is not a JSON array of objects whose amounts are strings";
         let elements: Vec<serde::de::IgnoredAny> = serde_json::from_slice(text).with_context(describe_failure)?;
         Self::check_row_count(elements.len())?;
         let entries: Vec<ListEntry> = serde_json::from_slice(text).with_context(describe_failure)?;
+        let amounts = entries.iter().map(|entry| Field { text: &entry.amount, number: None });
+        let notation = match context.version {
+            ListVersion::V1 => AmountNotation::default(),
+            ListVersion::V2 => AmountNotation::new(amounts, context.currency),
+        };
         let mut list = Self::default();
         for (row_number, ListEntry { account, amount, currency: code, case, hold, priority, expiry }) in
             (1..).zip(entries)
@@ -227,7 +325,8 @@ impl HoldList {
             let texts = [&account, &amount, &code, &case, &hold, &priority, &expiry];
             let location = RowLocation { sheet_name: None, row_number };
             let fields = texts.map(|text| Field { text: text.trim(), number: None });
-            match parse_row(location.clone(), fields, kind, currency) {
+            match notation.check_point(fields[AMOUNT_INDEX]).and_then(|()| parse_row(location.clone(), fields, context))
+            {
                 Ok(row) => list.rows.push(row),
                 Err(error) => {
                     let text = account.chars().take(MAX_QUOTED_CHARACTERS).collect();
@@ -238,9 +337,10 @@ impl HoldList {
         Ok(list)
     }
 
-    fn read_table(table: &Table, kind: OrderKind, currency: &Currency) -> Result<Self> {
+    fn read_table(table: &Table, context: &ListContext<'_>) -> Result<Self> {
+        let ListContext { kind, currency, case_number, version } = *context;
         let heading_with_code = format!("amount {}", currency.code);
-        let selection = table.select_columns(&[
+        let mut selection = table.select_columns(&[
             Column { name: "account", aliases: &["account id", "address"], is_required: true },
             Column { name: "amount", aliases: &[&heading_with_code], is_required: true },
             Column { name: "currency", aliases: &[], is_required: false },
@@ -251,28 +351,35 @@ impl HoldList {
         ])?;
         Self::check_row_count(selection.records.len())?;
         check_heading(selection.header.fields[AMOUNT_INDEX].text, currency)?;
-        let Some(amount_index) = selection.column_indexes[AMOUNT_INDEX] else { bail!("the list has no amount column") };
-        let mut list = Self::default();
-        for record in &selection.records {
-            let row = check_delimiters(record, &selection.header, amount_index, currency)
-                .and_then(|()| parse_row(record.get_location(), record.fields, kind, currency));
-            match row {
+        if version != ListVersion::V1 {
+            selection.fill_merged_cells();
+        }
+        let (mut list, records) = (Self::default(), Vec::from_iter(&selection.records));
+        let notation = AmountNotation::new(records.iter().map(|record| record.fields[AMOUNT_INDEX]), currency);
+        for record in &records {
+            match read_record(record, &selection, notation, context) {
                 Ok(row) => list.rows.push(row),
                 Err(error) => list.invalid_rows.push(record.create_report(&error.to_string())),
             }
         }
-        for column in selection.list_unread_columns(&Vec::from_iter(&selection.records)) {
-            let cell =
-                if column.has_heading(DESCRIPTIVE_HEADINGS) { column.find_remark() } else { column.cells.first() };
-            list.ambiguities.extend(cell.map(|(location, text)| ReportedRow {
-                location: location.clone(),
-                text: text.chars().take(MAX_QUOTED_CHARACTERS).collect(),
-                cause: format!("{column} is not read"),
-            }));
-        }
+        list.ambiguities = selection.report_unread_cells(&records, |column| column.has_heading(DESCRIPTIVE_HEADINGS));
         list.ambiguities
             .extend(selection.titles.iter().map(|title| title.create_report("the row is above the header")));
-        list.ambiguities.extend(selection.skipped_rows.iter().chain(table.get_comments()).cloned());
+        list.ambiguities.extend_from_slice(&selection.skipped_rows);
+        let annotations = table.get_annotations().iter();
+        let annotations =
+            annotations.filter(|annotation| version != ListVersion::V1 || annotation.kind == AnnotationKind::Comment);
+        list.ambiguities.extend(annotations.map(|annotation| annotation.report.clone()));
+        if version != ListVersion::V1 {
+            list.ambiguities.extend(selection.report_notes(&records, DESCRIPTIVE_HEADINGS));
+            let report_guessed_case = |row: &ListedRow| {
+                let text = row.case_number.clone().filter(|text| !text.is_ascii() && text != case_number)?;
+                let cause = "the file's encoding is unknown, so the case may be garbled; save it as UTF-8 or XLSX";
+                Some(ReportedRow { location: row.location.clone(), text, cause: cause.into() })
+            };
+            let rows = list.rows.iter().filter(|_| table.has_guessed_encoding());
+            list.ambiguities.extend(rows.filter_map(report_guessed_case));
+        }
         Ok(list)
     }
 }

@@ -11,5 +11,5 @@ mod tests;
 
 pub use batch::{BatchContent, SignedBatch, VerifiedBatch};
 pub use bundle::{HoldBundle, MAX_BUNDLE_BYTES};
-pub use list::{DEFAULT_PRIORITY, HoldList, ListEntry, ListedRow, MAX_LIST_BYTES};
+pub use list::{DEFAULT_PRIORITY, HoldList, ListContext, ListEntry, ListVersion, ListedRow, MAX_LIST_BYTES};
 pub use rows::{HoldTerms, OrderRow, RowCase, RowStatus, RowTotals, list_order_rows};

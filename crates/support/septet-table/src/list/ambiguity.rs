@@ -1,17 +1,10 @@
 //! Finds the parts of a list that can mean something other than the items that are read from it.
 
-use std::collections::BTreeMap;
-
 use super::{Candidates, ListFormat, format::is_marker};
-use crate::{
-    ReportedRow,
-    columns::{format_column, matches_heading},
-    remarks::has_remark,
-    table::Row,
-};
+use crate::{columns::matches_heading, remarks::has_remark, table::Row};
 
 /// The headings of columns that identify an item or its owner, and neither limit nor cancel it.
-const DESCRIPTIVE_HEADINGS: [&str; 19] = [
+pub(super) const DESCRIPTIVE_HEADINGS: [&str; 19] = [
     "no",
     "nr",
     "number",
@@ -33,36 +26,14 @@ const DESCRIPTIVE_HEADINGS: [&str; 19] = [
     "case number",
 ];
 
-/// Returns whether `heading` can stand above an empty column. Other text beside the headings is a remark.
-pub(super) fn is_plain_heading(heading: &str) -> bool {
-    heading.trim_end_matches(['.', ':']).chars().all(char::is_alphabetic)
-        || matches_heading(heading, &DESCRIPTIVE_HEADINGS)
-}
-
-/// Collects the columns that the list does not read, although their content can limit or cancel an item.
-#[derive(Default)]
-pub(super) struct IgnoredColumns(BTreeMap<(u32, u32), ReportedRow>);
-
-impl IgnoredColumns {
-    /// Adds the cell with `text` of `row`, which is one of the first `row_count` rows of the list.
-    pub fn add_cell(&mut self, row: Row<'_>, column_index: u32, text: &str, heading: &str, row_count: usize) {
-        let key = (row.get_sheet_index(), column_index);
-        let is_list_number = || {
-            text.parse().is_ok_and(|number: usize| number == row_count)
-                || is_marker(text) && !text.ends_with(char::is_numeric)
-        };
-        let is_harmless = self.0.contains_key(&key)
-            || column_index == 0 && heading.trim_matches('#').is_empty() && is_list_number()
-            || matches_heading(heading, &DESCRIPTIVE_HEADINGS) && !has_remark(heading, text);
-        if !is_harmless {
-            let cause = format!("{} is ignored, although it can limit the list", format_column(column_index, heading));
-            self.0.insert(key, row.create_cell_report(text, cause));
-        }
-    }
-
-    pub fn into_reports(self) -> impl Iterator<Item = ReportedRow> {
-        self.0.into_values()
-    }
+/// Returns whether the ignored cell with `text` can limit or cancel its row, which is number `row_count` of the list.
+pub(super) fn can_limit_row(column_index: u32, heading: &str, text: &str, row_count: usize) -> bool {
+    let is_list_number = || {
+        text.parse().is_ok_and(|number: usize| number == row_count)
+            || is_marker(text) && !text.ends_with(char::is_numeric)
+    };
+    !(column_index == 0 && heading.trim_matches('#').is_empty() && is_list_number()
+        || matches_heading(heading, &DESCRIPTIVE_HEADINGS) && !has_remark(heading, text))
 }
 
 /// What a delimiter inside a value can have done to a row of a text file.

@@ -8,12 +8,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 pub use self::format::ListFormat;
 use self::{
-    ambiguity::{IgnoredColumns, Shift, ShiftCheck, is_plain_heading},
+    ambiguity::{DESCRIPTIVE_HEADINGS, Shift, ShiftCheck, can_limit_row},
     format::split_words,
     margins::{Extent, is_neutral_heading},
 };
 use crate::{
     Exclusion, ReportedRow, RowLocation, Table, TableError,
+    remarks::{is_plain_heading, report_commented_rows, report_ignored_cells},
     table::{Row, format_column_letters, truncate_text},
 };
 
@@ -39,8 +40,8 @@ pub struct List<T> {
     pub invalid_rows: Vec<ReportedRow>,
     /// Headers, hidden rows without an item, and one report for each other column whose cells resemble items.
     pub skipped_rows: Vec<ReportedRow>,
-    /// The reasons why the file can mean something other than `items`: one cell of each ignored column that can limit
-    /// or cancel items, each title, total, note and comment, and each row whose cells can have shifted. A person must decide them.
+    /// The reasons why the file can mean something other than `items`: each row with ignored cells that can limit or
+    /// cancel its items, each title, total, note and annotation, and each row whose cells can have shifted. A person must decide them.
     pub ambiguities: Vec<ReportedRow>,
 }
 
@@ -163,7 +164,7 @@ impl Table {
             List { items: Vec::new(), invalid_rows: Vec::new(), skipped_rows: Vec::new(), ambiguities: Vec::new() };
         let has_named_column = column.is_some_and(|name| !name.eq_ignore_ascii_case(ALL_COLUMNS));
         let mut unread_columns = BTreeMap::new();
-        let mut ignored_columns = IgnoredColumns::default();
+        let (mut remarks, mut labeled_rows) = (Vec::new(), Vec::new());
         // A title can be taken for the header, so a header must say nothing that the user has not selected.
         let is_plain_header_cell = |sheet_index, (column_index, heading): (u32, &str)| {
             let key = (sheet_index, column_index);
@@ -171,7 +172,7 @@ impl Table {
                 is_neutral_heading(heading)
                     || column.is_some_and(|names| names.to_lowercase().contains(&heading.to_lowercase()))
             } else {
-                cell_counts[&key] > 1 || is_plain_heading(heading)
+                cell_counts[&key] > 1 || is_plain_heading(heading, &DESCRIPTIVE_HEADINGS)
             }
         };
         let mut row_count = 0;
@@ -209,10 +210,12 @@ impl Table {
                     let is_uncalculated = |cell: &(_, _, Exclusion)| cell.2 == Exclusion::Uncalculated;
                     let formulas =
                         row.iter_excluded_cells().filter(is_uncalculated).map(|(index, text, _)| (index, text));
-                    for (index, text) in ignored_cells.into_iter().chain(formulas) {
-                        let heading = header.map_or("", |header| header.get_cell(index));
-                        ignored_columns.add_cell(row, index, text, heading, row_count);
-                    }
+                    let starts_with_label = ignored_cells.first().copied() == row.iter_cells().next();
+                    labeled_rows.extend(starts_with_label.then_some(row));
+                    let add_heading = |(index, text)| (index, header.map_or("", |header| header.get_cell(index)), text);
+                    let mut cells = Vec::from_iter(ignored_cells.into_iter().chain(formulas).map(add_heading));
+                    cells.retain(|&(index, heading, text)| can_limit_row(index, heading, text, row_count));
+                    remarks.extend(report_ignored_cells(row, &cells));
                 }
             } else if extent.is_some_and(|extent| extent.is_header(row))
                 && row.iter_cells().all(|cell| is_plain_header_cell(row.get_sheet_index(), cell))
@@ -227,8 +230,8 @@ impl Table {
             let cause = format!("column {letters} is left out; {cell_count} of its cells resemble {item_name}");
             list.skipped_rows.push(ReportedRow { cause, ..report });
         }
-        list.ambiguities.extend(ignored_columns.into_reports());
-        list.ambiguities.extend_from_slice(self.get_comments());
+        list.ambiguities.extend(remarks.into_iter().chain(report_commented_rows(labeled_rows.into_iter())));
+        list.ambiguities.extend(self.get_annotations().iter().map(|annotation| annotation.report.clone()));
         Ok(list)
     }
 

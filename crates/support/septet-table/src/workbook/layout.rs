@@ -30,6 +30,8 @@ pub(super) struct Package {
     sheet_paths: HashMap<String, String>,
     /// Whether the writer says that it has not calculated the formulas. It stores 0 or earlier values as their results.
     needs_calculation: bool,
+    /// Whether each result is stored as its format rounds it, and so differs from what its formula gives.
+    pub has_rounded_results: bool,
     /// The indexes of the shared strings that have a struck part.
     struck_strings: HashSet<usize>,
     /// The effect of each format that a conditional rule can apply.
@@ -54,6 +56,7 @@ impl Package {
         let mut package = Self {
             sheet_paths: HashMap::new(),
             needs_calculation: false,
+            has_rounded_results: false,
             struck_strings: find_struck_strings(archive, &format!("{directory}sharedStrings.xml"))?,
             differential_formats: read_differential_formats(archive, &format!("{directory}styles.xml"))?,
         };
@@ -62,7 +65,11 @@ impl Package {
                 let path = get_attribute(element, "id").and_then(|id| targets.get(&id)).map(resolve_target);
                 package.sheet_paths.extend(get_attribute(element, "name").zip(path));
             }
-            "calcPr" => package.needs_calculation = has_pending_calculation(element),
+            "calcPr" => {
+                package.needs_calculation = has_pending_calculation(element);
+                package.has_rounded_results =
+                    get_attribute(element, "fullPrecision").is_some() && !has_flag(element, "fullPrecision");
+            }
             _ => {}
         })?;
         Ok(package)
@@ -136,6 +143,7 @@ impl Package {
                 _ => {}
             }
         })?;
+        layout.has_formula_results = !needs_calculation && !calculated_cells.is_empty();
         if needs_calculation {
             layout.uncalculated_cells.extend(calculated_cells);
         }
@@ -174,6 +182,8 @@ impl MergedRange {
 /// What a worksheet does not display.
 #[derive(Default)]
 pub(super) struct Layout {
+    /// Whether a formula has a stored result that the file does not mark as out of date.
+    pub has_formula_results: bool,
     hidden_rows: HashSet<u32>,
     /// One flag for each column index, up to the last hidden column.
     hidden_columns: Vec<bool>,
@@ -194,6 +204,13 @@ impl Layout {
         let indexes = parse_number("min").saturating_sub(1)..parse_number("max");
         self.hidden_columns.resize(self.hidden_columns.len().max(indexes.end), false);
         self.hidden_columns.get_mut(indexes).unwrap_or_default().fill(true);
+    }
+
+    /// Returns the first column index, and the first and the last row number, of each merged range of several rows.
+    /// Call it before [`Self::find_exclusion`].
+    pub fn iter_vertical_merges(&self) -> impl Iterator<Item = (u32, [u32; 2])> {
+        let ranges = self.merged_ranges.iter().filter(|range| range.last.0 > range.first.0);
+        ranges.map(|range| (range.first.1, [range.first.0 + 1, range.last.0 + 1]))
     }
 
     fn is_covered(&mut self, position: (u32, u32)) -> bool {

@@ -1,7 +1,9 @@
 //! Reads XLSX workbooks as a spreadsheet displays them.
 
-mod comments;
+mod annotations;
 mod conditional;
+mod expression;
+mod formulas;
 mod layout;
 mod rich_text;
 mod style;
@@ -11,7 +13,7 @@ use std::io::{self, Cursor, Read as _};
 
 use calamine::{Reader as _, SheetType, SheetVisible, Xlsx};
 
-use self::{comments::CommentReader, layout::Package, style::CellStyles, xml::Archive};
+use self::{annotations::AnnotationReader, layout::Package, style::CellStyles, xml::Archive};
 use crate::{Exclusion, Field, Table, TableError, table::check_limit};
 
 /// The text of a cell that is [`Exclusion::Uncalculated`], unless its outdated result is a text.
@@ -33,15 +35,19 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Table, TableError> {
     let mut sheets = workbook.sheets_metadata().to_vec();
     sheets.retain(|sheet| sheet.typ == SheetType::WorkSheet);
     check_limit(sheets.len(), MAX_SHEET_COUNT, "sheets")?;
-    let mut table = Table::default();
-    let (mut comments, has_several_sheets) = (CommentReader::default(), sheets.len() > 1);
+    let (mut table, mut has_formula_results) = (Table::default(), false);
+    let (mut annotations, has_several_sheets) = (AnnotationReader::default(), sheets.len() > 1);
     for sheet in sheets {
         table.sheet_names.push(sheet.name.as_str().into());
         let mut layout = package.read_layout(&mut archive, &sheet.name)?;
+        has_formula_results |= layout.has_formula_results;
+        let sheet_index = table.sheet_names.len() as u32 - 1;
+        let add_sheet = |(column_index, [first, last]): (u32, [u32; 2])| ((sheet_index, column_index, first), last);
+        table.merged_ranges.extend(layout.iter_vertical_merges().map(add_sheet));
         let sheet_exclusion = (sheet.visible != SheetVisible::Visible).then_some(Exclusion::HiddenSheet);
         if sheet_exclusion.is_none() {
             let sheet_name = has_several_sheets.then(|| sheet.name.as_str().into());
-            comments.read_sheet(&mut archive, package.get_sheet_path(&sheet.name)?, sheet_name)?;
+            annotations.read_sheet(&mut archive, package.get_sheet_path(&sheet.name)?, sheet_name)?;
         }
         let mut cells = workbook.worksheet_cells_reader(&sheet.name).map_err(to_error)?;
         for cell_index in 0.. {
@@ -62,7 +68,10 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Table, TableError> {
             table.push_cell(row_index.saturating_add(1), column_index, Field { text: &text, number }, exclusion)?;
         }
     }
-    table.comments = comments.comments;
+    table.annotations = annotations.annotations;
+    if has_formula_results && !package.has_rounded_results {
+        table.annotations.extend(formulas::find_outdated_formulas(&mut workbook, &table.sheet_names));
+    }
     Ok(table)
 }
 

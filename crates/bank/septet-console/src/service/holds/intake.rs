@@ -8,7 +8,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::Connection;
 use septet_crypto::{AccountId, OrderId, encode};
-use septet_evidence::holds::{HoldList, HoldTerms, ListedRow, RowCase, SignedBatch, VerifiedBatch};
+use septet_evidence::holds::{HoldList, HoldTerms, ListContext, ListedRow, RowCase, SignedBatch, VerifiedBatch};
 use septet_ledger::{InquiryId, OrderAction, OrderKind};
 use tokio::task::block_in_place;
 
@@ -87,8 +87,11 @@ impl Holds {
         let batch = self.read_batch(request).await?;
         let mut list = match &batch {
             Some(batch) => batch.list.clone(),
-            None => block_in_place(|| HoldList::read(&request.targets, request.kind, &self.genesis.currency))
-                .map_err(to_input_error)?,
+            None => {
+                let (kind, currency, version) = (request.kind, &self.genesis.currency, Default::default());
+                let context = ListContext { kind, currency, case_number: &case_number, version };
+                block_in_place(|| HoldList::read(&request.targets, &context)).map_err(to_input_error)?
+            }
         };
         list.retain_rows(|row| match &row.case_number {
             Some(row_case) if batch.is_none() && *row_case != case_number => Err(format!(
@@ -150,6 +153,7 @@ impl Holds {
         require!(request.targets.is_empty(), InvalidInput, "the document is a signed batch, which has its own list");
         let batch = block_in_place(|| SignedBatch::from_bytes(&request.document)?.verify(&self.genesis));
         let batch = batch.map_err(to_input_error)?;
+        block_in_place(|| batch.check_current_rules(&self.genesis)).map_err(to_input_error)?;
         let actual_kind = batch.content.terms.get_kind();
         require!(actual_kind == request.kind, InvalidInput, "the batch's kind is {actual_kind}, not {}", request.kind);
         self.ledger.check_court_key(&batch.content.case.court, batch.court_key).await?;

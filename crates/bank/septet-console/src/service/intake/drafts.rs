@@ -16,6 +16,7 @@ use tokio::task::block_in_place;
 
 use super::{
     Intake,
+    ambiguities::{convert_ambiguities, describe_ambiguities},
     repetitions::{find_repeated_order, is_repeatable},
     targets::{TargetList, convert_reports},
 };
@@ -29,13 +30,12 @@ use crate::{
     service::{
         Officer, Permission,
         holds::{ProposedList, RowRepetition},
-        is_control_character,
         order_store::{OrderContent, compute_intake_hash, find_order, load_order, read_order},
         orders::{
-            MAX_AMBIGUITY_BYTES, MAX_APPROVAL_PERIOD_DAYS, MAX_DESCRIBED_AMBIGUITIES, build_action,
-            check_approval_deadline, hash_document, normalize_proposal, select_accounts,
+            MAX_APPROVAL_PERIOD_DAYS, build_action, check_approval_deadline, hash_document, normalize_proposal,
+            select_accounts,
         },
-        persons::normalize_person,
+        persons::normalize_entered_person,
     },
     storage::query_rows,
     time::{DAY_MS, get_ledger_time_ms, get_time_ms},
@@ -142,16 +142,6 @@ fn summarize_preview(order: &Order, list: &HoldList) -> Option<RowSummary> {
     Some(RowSummary { terms: HoldTerms::from_action(&order.action)?, totals, first_rows: rows })
 }
 
-fn describe_ambiguities(ambiguities: &[RowReport]) -> Vec<String> {
-    let (described, others) = ambiguities.split_at(ambiguities.len().min(MAX_DESCRIBED_AMBIGUITIES));
-    let describe_row = |RowReport { location, text, cause }: &RowReport| {
-        let line = format!("{location}, \"{text}\": {cause}").replace(is_control_character, " ");
-        line[..line.floor_char_boundary(MAX_AMBIGUITY_BYTES)].to_owned()
-    };
-    let remainder = (!others.is_empty()).then(|| format!("further ambiguous rows: {}", others.len()));
-    described.iter().map(describe_row).chain(remainder).collect()
-}
-
 fn parse_unfreeze(target: &[u8]) -> Result<OrderAction> {
     let cause = "the target of an unfreeze is the 64-digit id of one freeze order";
     let parse_id = |text: &str| text.parse().map_err(|_| DecodeError::new(cause));
@@ -238,7 +228,7 @@ impl Intake {
         self.check_repeated_id(request)?;
         let person = self.salt_person(request)?;
         let (action, targets, row_repetition) = self.read_action(request, person.as_ref()).await?;
-        let ambiguities = convert_reports(targets.ambiguities);
+        let ambiguities = convert_ambiguities(targets.ambiguities);
         let list_report = ListReport {
             excluded_row_count: targets.invalid_rows.len() as u32,
             ambiguities: describe_ambiguities(&ambiguities),
@@ -301,7 +291,7 @@ impl Intake {
 
     /// The salt derives from a secret key, so that an order that is entered again has the same action.
     fn salt_person(&self, request: &OrderRequest) -> Result<Option<SaltedPerson>> {
-        let Some(person) = request.person.as_ref().map(normalize_person).transpose()? else { return Ok(None) };
+        let Some(person) = request.person.as_ref().map(normalize_entered_person).transpose()? else { return Ok(None) };
         let salt =
             self.storage.key.hash_value("septet/console/person-salt/v1", &(hash_document(&request.document), &person));
         Ok(Some(SaltedPerson { salt, person }))

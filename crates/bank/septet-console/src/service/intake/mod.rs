@@ -1,5 +1,6 @@
 //! The entry of orders by this bank's makers.
 
+mod ambiguities;
 mod drafts;
 mod repetitions;
 mod saved_inputs;

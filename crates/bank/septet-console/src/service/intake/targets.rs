@@ -67,12 +67,11 @@ fn contains_reference(text: &str) -> bool {
 
 pub(super) fn convert_reports(mut rows: Vec<ReportedRow>) -> Vec<RowReport> {
     rows.sort_by(|first, second| first.location.cmp(&second.location));
-    let convert_row = |ReportedRow { location, text, cause }| RowReport {
-        location: location.to_string(),
-        text: text.replace(is_control_character, " "),
-        cause,
-    };
-    rows.into_iter().map(convert_row).collect()
+    rows.into_iter().map(convert_report).collect()
+}
+
+pub(super) fn convert_report(ReportedRow { location, text, cause }: ReportedRow) -> RowReport {
+    RowReport { location: location.to_string(), text: text.replace(is_control_character, " "), cause }
 }
 
 /// A target file whose rows are classified.

@@ -1,11 +1,12 @@
 //! Finds the reasons why a payroll can mean something other than the payments that the wallet reads from it.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use septet_ledger::{AmountError, Currency};
-use septet_table::{Records, UnreadColumn, matches_heading};
+use septet_table::{Records, ReportedRow, UnreadColumn, matches_heading};
 
 use super::payroll::{PayrollRecord, resembles_payee};
-use septet_table::amount::{get_symbol, strip_symbol};
+use super::readings::{can_errors_cancel, list_other_amounts};
+use septet_table::amount::{AmountNotation, get_symbol, parse_amount, strip_symbol};
 
 /// The headings of columns that have text, and never an amount.
 const TEXT_HEADINGS: [&str; 6] = ["name", "first name", "last name", "full name", "employee name", "email"];
@@ -66,10 +67,11 @@ fn find_other_reading(
     let next_index = Some(amount_index + 1).filter(|&index| index != payee_index);
     let [previous, next] = [previous_index, next_index].map(|index| index.map_or("", |index| row.get_cell(index)));
     let next_digits = next.split(|character: char| !character.is_ascii_digit()).next().unwrap_or_default();
-    for (left, right, digits) in [(amount, next, next_digits), (previous, amount, strip_symbol(amount, currency))] {
-        // A cell that contains a comma was quoted.
-        let is_quoted = left.contains(',') || right.contains(',');
-        if row.is_comma_separated() && !is_quoted && can_join_numbers(left, digits, currency) {
+    for (left_index, left, right, digits) in [
+        (amount_index, amount, next, next_digits),
+        (amount_index.saturating_sub(1), previous, amount, strip_symbol(amount, currency)),
+    ] {
+        if row.precedes_unquoted_comma(left_index) && can_join_numbers(left, digits, currency) {
             return Some(format!("\"{left},{right}\" can be one value or two cells"));
         }
     }
@@ -97,7 +99,7 @@ fn is_descriptive(column: &UnreadColumn<'_>, columns: &[UnreadColumn<'_>], curre
         && column.cells.iter().all(|(_, text)| find_other_currency(text, currency).is_none())
 }
 
-/// Returns a description of each ambiguity of `selection`.
+/// Returns a description of each ambiguity of `selection`. Fails if no total could decide them.
 pub(super) fn list_ambiguities(selection: &Records<'_, 4>, is_text: bool, currency: &Currency) -> Result<Vec<String>> {
     let Records { titles, header, records, column_indexes: [Some(payee_index), Some(amount_index), ..], .. } =
         selection
@@ -105,43 +107,49 @@ pub(super) fn list_ambiguities(selection: &Records<'_, 4>, is_text: bool, curren
         unreachable!("the payee and the amount are required columns")
     };
     let (payments, notes): (Vec<_>, Vec<_>) = records.iter().partition(|row| row.iter_texts().any(resembles_payee));
-    let mut ambiguities = Vec::new();
     let columns = selection.list_unread_columns(&payments);
-    for column in &columns {
-        let cell = if is_descriptive(column, &columns, currency) {
-            column.find_remark()
-        } else {
-            check_currencies(column, currency)?;
-            column.cells.first()
-        };
-        if let Some((location, text)) = cell {
-            ambiguities.push(format!("the wallet ignores {column}, which has {text:?} in {location}"));
-        }
+    for column in columns.iter().filter(|column| !is_descriptive(column, &columns, currency)) {
+        check_currencies(column, currency)?;
     }
+    let mut reports = selection.report_notes(&payments, &[&TEXT_HEADINGS[..], &DESCRIPTIVE_HEADINGS].concat());
+    reports.extend(selection.report_unread_cells(&payments, |column| is_descriptive(column, &columns, currency)));
+    let mut ambiguities = Vec::from_iter(reports.iter().map(ReportedRow::to_string));
     for row in titles.iter().chain([header]).chain(notes) {
         let code = row.iter_texts().find_map(|text| find_other_currency(text, currency));
         ambiguities.extend(code.map(|code| format!("{} mentions the currency {code}", row.get_location())));
     }
-    let has_decimal_commas = payments.iter().any(|row| {
-        let amount = row.fields[1].text;
-        amount.rfind(',') > amount.rfind('.')
-    });
+    let notation = AmountNotation::new(payments.iter().map(|row| row.fields[1]), currency);
     // No delimiter after the payee can move the cell that directly follows it.
     let can_push_number =
         (payee_index + 2..*amount_index).any(|index| !matches_heading(header.get_cell(index), &TEXT_HEADINGS));
+    // A memo can have any number of delimiters, and a name or a number has one.
+    let has_memo_between =
+        selection.column_indexes[2].is_some_and(|index| (*payee_index..*amount_index).contains(&index));
+    let max_shift_count = if has_memo_between { usize::MAX } else { usize::from(*amount_index > payee_index + 1) };
+    let (mut doubtful_rows, mut errors) = (Vec::new(), Vec::new());
     for row in payments {
-        let [_, amount, memo, _] = row.fields;
-        let is_grouped = amount.text.rsplit_once('.').is_some_and(|(_, digits)| {
-            currency.decimals == 3 && !digits.contains(',') && digits.matches(char::is_numeric).count() == 3
-        });
-        let cause = if is_other_currency(memo.text, currency) {
-            Some(format!("the memo is the currency {}", memo.text))
-        } else if is_grouped && has_decimal_commas {
-            Some(format!("the point in {:?} can separate thousands, since other rows have decimal commas", amount.text))
-        } else {
+        let ([_, amount, memo, _], location) = (row.fields, row.get_location());
+        if is_other_currency(memo.text, currency) {
+            ambiguities.push(format!("{location}: the memo is the currency {}", memo.text));
+        }
+        let minor_units = parse_amount(amount, currency).ok().map(|amount| i128::from(amount.0));
+        let (cause, other_amounts) = if let Err(error) = notation.check_point(amount) {
+            (error.to_string(), minor_units.iter().map(|units| units * 1000).collect())
+        } else if let Some(cause) =
             find_other_reading(row, [*payee_index, *amount_index], can_push_number, currency).filter(|_| is_text)
+        {
+            (cause, list_other_amounts(row, *amount_index, max_shift_count, currency))
+        } else {
+            continue;
         };
-        ambiguities.extend(cause.map(|cause| format!("{}: {cause}", row.get_location())));
+        errors.extend(minor_units.map(|units| Vec::from_iter(other_amounts.iter().map(|other| other - units))));
+        doubtful_rows.push(format!("{location}: {cause}"));
     }
+    ensure!(
+        !can_errors_cancel(errors),
+        "the file can be read in more than one way with the same total; save it as XLSX, or correct these rows:\n{}",
+        doubtful_rows.join("\n")
+    );
+    ambiguities.extend(doubtful_rows);
     Ok(ambiguities)
 }

@@ -2,6 +2,7 @@
 
 mod ambiguity;
 mod payroll;
+mod readings;
 #[cfg(test)]
 mod tests;
 

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 
 use anyhow::{Context as _, Result, bail, ensure};
 use septet_ledger::Currency;
-use septet_table::{Column, Record, Records, ReportedRow, RowLocation, Table};
+use septet_table::{AnnotationKind, Column, Record, Records, ReportedRow, RowLocation, Table};
 use septet_wallet::{Instruction, Memo, Payee, PaymentId};
 
 use super::ambiguity::list_ambiguities;
@@ -60,9 +60,19 @@ pub(super) fn resembles_payee(text: &str) -> bool {
         || text.parse::<Payee>().is_ok()
 }
 
-fn has_total_label(record: &PayrollRecord<'_>) -> bool {
-    let mut words = record.iter_texts().flat_map(|text| text.split(|character: char| !character.is_alphabetic()));
-    words.any(|word| TOTAL_WORDS.contains(&word.to_lowercase().as_str()))
+fn split_words(text: &str) -> impl Iterator<Item = &str> {
+    text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty())
+}
+
+fn is_total_word(word: &str) -> bool {
+    TOTAL_WORDS.contains(&word.to_lowercase().as_str())
+}
+
+/// Returns whether `text` is the result of a failed formula, such as `#N/A`, `#NV` or `#REF!`.
+fn is_error_value(text: &str) -> bool {
+    text.strip_prefix('#')
+        .is_some_and(|name| name.starts_with(char::is_uppercase) && !name.contains(char::is_lowercase))
+        || text.starts_with("Err:")
 }
 
 fn parse_payment(record: &PayrollRecord<'_>, currency: &Currency) -> Result<PaymentRow> {
@@ -90,6 +100,12 @@ struct RowReader<'a> {
     /// The index of the first payment after the latest total.
     section_start: usize,
     skipped_rows: Vec<ReportedRow>,
+    /// The skipped rows that can also be payments whose payee is missing.
+    doubtful_rows: Vec<ReportedRow>,
+    /// Whether a payment takes its amount from its request, so that a payment without a payee looks like a note.
+    has_empty_amounts: bool,
+    /// The memos of all payments.
+    memos: HashSet<&'a str>,
     errors: Vec<String>,
 }
 
@@ -114,19 +130,35 @@ impl RowReader<'_> {
     }
 
     fn read_row(&mut self, record: &PayrollRecord<'_>) -> Result<()> {
-        if !record.iter_texts().any(resembles_payee) {
-            if record.fields[1].text.is_empty() {
-                self.skipped_rows.push(record.create_report("the row has no payee and no amount"));
+        let [payee, amount, memo, _] = record.fields.map(|field| field.text);
+        if !record.iter_texts().any(resembles_payee) && !is_error_value(payee) {
+            let words = Vec::from_iter(record.iter_texts().filter(|&text| text != amount).flat_map(split_words));
+            let has_plain_label = !words.is_empty() && words.iter().all(|word| is_total_word(word));
+            if amount.is_empty() {
+                let report = record.create_report("the row has no payee and no amount");
+                self.doubtful_rows.extend((self.has_empty_amounts && !has_plain_label).then(|| report.clone()));
+                self.skipped_rows.push(report);
                 return Ok(());
             }
+            // A payment's memo, such as "Lump sum", is no label.
+            let is_label =
+                |text: &&str| !(*text == memo && self.memos.contains(memo)) && split_words(text).any(is_total_word);
+            let label = record.iter_texts().find(is_label);
             // Below a single payment, an equal amount is as likely to be a second payment whose payee is missing.
-            let has_name =
-                record.iter_texts().any(|text| text != record.fields[1].text && text.contains(char::is_alphabetic));
-            if has_total_label(record) || !has_name && self.payments.len() - self.section_start > 1 {
+            let follows_one_payment = self.payments.len() - self.section_start <= 1;
+            if label.is_some() || words.is_empty() && !follows_one_payment {
+                let has_named_memo = label == Some(memo) && words.len() > split_words(memo).count();
+                let can_be_name =
+                    self.payments.len() - self.section_start == 1 && !has_plain_label && label != Some(payee);
                 self.check_total(record)?;
                 self.skipped_rows.push(record.create_report("the total of the rows above"));
+                let cause = "the row is skipped as a total, although it can be a payment without a payee";
+                self.doubtful_rows.extend((has_named_memo || can_be_name).then(|| record.create_report(cause)));
                 return Ok(());
             }
+        }
+        if let Some(location) = record.find_other_header() {
+            bail!("the header in {location} has other columns than the first");
         }
         let row = parse_payment(record, self.currency)?;
         let is_new = matches!(row.payee, Payee::Address(_)) || self.request_ids.insert(row.instruction.id);
@@ -144,7 +176,8 @@ fn select_records<'a>(table: &'a Table, currency: &Currency) -> Result<Records<'
         Column { name: "memo", aliases: &[], is_required: false },
         Column { name: "currency", aliases: &[], is_required: false },
     ];
-    let selection = table.select_columns(&columns)?;
+    let mut selection = table.select_columns(&columns)?;
+    selection.fill_merged_cells();
     check_heading(selection.header.fields[1].text, currency)?;
     // Sorting a sheet can move its header below some of its rows.
     for title in &selection.titles {
@@ -158,21 +191,46 @@ impl Payroll {
     pub fn read(table: &Table, currency: &Currency) -> Result<Self> {
         let selection = select_records(table, currency).context("nothing was paid")?;
         let records = &selection.records;
-        let row_count = records.iter().filter(|record| record.iter_texts().any(resembles_payee)).count();
+        let payment_records = Vec::from_iter(records.iter().filter(|record| record.iter_texts().any(resembles_payee)));
+        let row_count = payment_records.len();
+        let has_empty_amounts = payment_records.iter().any(|record| record.fields[1].text.is_empty());
+        let memos = payment_records.iter().map(|record| record.fields[2].text).collect();
+        let payment_range = payment_records
+            .first()
+            .zip(payment_records.last())
+            .map(|(first, last)| first.get_location()..=last.get_location());
         ensure!(
             row_count <= MAX_ROW_COUNT,
             "the file has {row_count} rows with a payee, expected at most {MAX_ROW_COUNT}"
         );
         let mut ambiguities = list_ambiguities(&selection, table.is_text(), currency).context("nothing was paid")?;
-        ambiguities.extend(table.get_comments().iter().map(ReportedRow::to_string));
         let Records { titles, records, mut skipped_rows, .. } = selection;
         skipped_rows.extend(titles.iter().map(|title| title.create_report("the row is above the header")));
+        for annotation in table.get_annotations() {
+            let (report, location) = (&annotation.report, &annotation.report.location);
+            // A logo above the payments, or a chart below them, is skipped like a title.
+            let covers_payment = |row_number| {
+                payment_range.as_ref().is_some_and(|range| {
+                    location <= range.end() && RowLocation { row_number, ..location.clone() } >= *range.start()
+                })
+            };
+            match annotation.kind {
+                AnnotationKind::OutdatedFormula => bail!("nothing was paid: {report}"),
+                AnnotationKind::Graphic { last_row_number } if !covers_payment(last_row_number) => {
+                    skipped_rows.push(report.clone())
+                }
+                _ => ambiguities.push(report.to_string()),
+            }
+        }
         let mut reader = RowReader {
             currency,
             payments: Vec::new(),
             request_ids: HashSet::new(),
             section_start: 0,
             skipped_rows,
+            doubtful_rows: Vec::new(),
+            has_empty_amounts,
+            memos,
             errors: Vec::new(),
         };
         for record in &records {
@@ -180,7 +238,8 @@ impl Payroll {
                 reader.errors.push(format!("\n{}: {error:#}", record.get_location()));
             }
         }
-        let RowReader { payments, mut skipped_rows, errors, .. } = reader;
+        let RowReader { payments, mut skipped_rows, doubtful_rows, errors, .. } = reader;
+        ambiguities.extend(doubtful_rows.iter().map(ReportedRow::to_string));
         ensure!(
             errors.is_empty(),
             "nothing was paid, because {} of the rows are invalid:{}",
@@ -198,8 +257,7 @@ impl Payroll {
     /// A total row cannot replace it, because that row has the same delimiters and columns as the payments. No
     /// message about an ambiguous file has the wallet's sum, so that the user takes the total from another source.
     pub fn check_total(&self, expected_total: Option<&str>, currency: &Currency) -> Result<()> {
-        let causes = self.ambiguities.iter().take(MAX_REPORTED_ROWS).map(|cause| format!("\n{cause}"));
-        let causes: String = causes.collect();
+        let causes = String::from_iter(self.ambiguities.iter().map(|cause| format!("\n{cause}")));
         let Some(expected_total) = expected_total else {
             ensure!(
                 self.ambiguities.is_empty(),

@@ -255,22 +255,22 @@ fn pays_an_ambiguous_file_with_its_total() {
     for (text, cause) in [
         ("payee,last name,first name,amount,memo\n$B,Doe, John,80.00,1042", "row 2: a delimiter in a value"),
         ("payee,amount,hours\n$B,80,40", "row 2: \"80,40\" can be"),
-        ("payee,amount,Status\n$B,80.00,cancelled", "ignores column C (\"Status\"), which has \"cancelled\" in row 2"),
-        (",payee,amount\nx,$B,80.00", "ignores column A, which"),
+        ("payee,amount,Status\n$B,80.00,cancelled", "row 2 \"cancelled\": column C (\"Status\") is ignored"),
+        (",payee,amount\nx,$B,80.00", "row 2 \"x\": column A is ignored"),
         ("All amounts in USD\npayee,amount\n$B,80.00", "row 1 mentions the currency USD"),
         ("payee,amount,memo\n$B,80.00,CHF", "row 2: the memo is the currency CHF"),
         ("payee,amount,,All in USD\n$B,80.00", "row 1 mentions the currency USD"),
         ("Gross ($),payee,amount\n100.00,$B,80.00", "row 1 mentions the currency $"),
-        ("gross,payee,amount\nUSD 100.00,$B,80.00", "ignores column A (\"gross\")"),
-        ("payee,amount,deductions\n$B,80.00,20.00", "ignores column C (\"deductions\")"),
-        ("payee,amount,tax\n$B,80.00,20.00", "ignores column C (\"tax\")"),
-        ("payee,amount,rate\n$B,80.00,1.08", "ignores column C (\"rate\")"),
+        ("gross,payee,amount\nUSD 100.00,$B,80.00", "column A (\"gross\") is ignored"),
+        ("payee,amount,deductions\n$B,80.00,20.00", "column C (\"deductions\") is ignored"),
+        ("payee,amount,tax\n$B,80.00,20.00", "column C (\"tax\") is ignored"),
+        ("payee,amount,rate\n$B,80.00,1.08", "column C (\"rate\") is ignored"),
     ] {
         assert_refusal(read_text(text), cause);
         assert_eq!(list_amounts(&read_with_total(text, Some("80"), &create_currency()).unwrap()), [8_000], "{text:?}");
     }
     let result = read_sheet(|sheet| drop(sheet.write(2, 3, "on hold").unwrap().set_column_hidden(3)));
-    assert_refusal(result, "ignores column D");
+    assert_refusal(result, "column D is ignored");
 }
 
 #[test]
@@ -320,7 +320,10 @@ fn reads_amounts_with_three_decimals() {
     let dinars = Currency { code: "KWD".to_owned(), decimals: 3 };
     let payroll = read_with_total("payee,amount\n$A,450.750\n$B,\"1,250.005 KWD\"", None, &dinars).unwrap();
     assert_eq!(list_amounts(&payroll), [450_750, 1_250_005]);
-    assert_refusal(read_with_total("payee;amount\n$A;1.250\n$B;7,5", None, &dinars), "can separate thousands");
+    for amount in ["7,5", "1.250.000"] {
+        let text = format!("payee;amount\n$A;1.250\n$B;{amount}");
+        assert_refusal(read_with_total(&text, None, &dinars), "can separate thousands");
+    }
 }
 
 #[test]
@@ -342,4 +345,67 @@ fn pays_a_file_with_a_remark_only_with_its_total() {
         sheet.insert_note(2, 1, &rust_xlsxwriter::Note::new("do not pay")).unwrap();
     };
     assert_refusal(read_sheet(insert_comment), "do not pay");
+}
+
+#[test]
+fn lists_every_remark_and_every_commented_row() {
+    let text = format!("payee,amount,status\n{}$B,1,do not pay", "$A,1,approved\n".repeat(30));
+    assert_refusal(read_text(&text), "row 32 \"do not pay\"");
+    for text in [
+        "name,payee,amount\nRoe,$A,1\n# Doe,$B,2",
+        "no,payee,amount\n1,$A,1\n#2,$B,2",
+        "memo,payee,amount\nx,$A,1\n//x,$B,2",
+    ] {
+        assert_refusal(read_text(text), "starts with a comment sign");
+    }
+    assert_eq!(list_amounts(&read_text("employee id,payee,amount\n#1001,$A,1\n#1002,$B,2").unwrap()), [100, 200]);
+}
+
+#[test]
+fn refuses_errors_that_cancel_in_the_total() {
+    for (text, total) in [
+        ("payee;memo;amount;name\n$A;Invoices 7;8;100\n$B;Invoices 99;100;8", "108"),
+        ("payee,gross,amount,memo\n$A,1,250.00,950.00\n$B,1,800.00,100.00", "1050"),
+    ] {
+        assert_refusal(read_with_total(text, Some(total), &create_currency()), "with the same total");
+    }
+}
+
+#[test]
+fn pays_many_doubtful_rows_whose_errors_cannot_cancel() {
+    for (header, cells) in [
+        ("payee,amount,hours", "3000,40"),
+        ("payee,name,amount,hours", "Doe,3000,40"),
+        ("payee,name,amount,gross,tax", "Doe,3000,4000,1000"),
+    ] {
+        let text = format!("{header}\n{}", format!("$A,{cells}\n").repeat(1000));
+        assert_eq!(read_with_total(&text, Some("3000000"), &create_currency()).unwrap().instructions.len(), 1000);
+    }
+}
+
+#[test]
+fn skips_no_payment_whose_payee_is_missing() {
+    for (text, cause) in [
+        ("name,payee,amount,memo\nAnna,$A,50,Lump sum\nBen,#N/A,50,Lump sum", "row 3: invalid address"),
+        ("name,payee,amount,memo\nAnna,$A,50,Lump sum\nBen,,50,Lump sum", "row 3: the row has no payee"),
+        ("name,payee,amount,memo\nAnna,$A,50,Bonus\nBen,,50,Lump sum", "can be a payment without a payee"),
+        ("name,payee,amount\nAnna,$A,50\nSum Yi,,50", "can be a payment without a payee"),
+        ("name,payee,amount\nAnna,$A,50\nBen,#N/A,", "row 3: invalid address"),
+    ] {
+        assert_refusal(read_text(text), cause);
+    }
+    for total_row in [",,3,Total", "Total January,,3,", "Sales,Total,3,", "Total,2 employees,3,"] {
+        let text = format!("name,payee,amount,memo\na,$A,1,x\nb,$B,2,x\n{total_row}");
+        assert_eq!(list_skipped_rows(&read_text(&text).unwrap()), [4]);
+    }
+}
+
+#[test]
+fn confirms_a_drawing_unless_it_is_a_graphic_beside_no_payment() {
+    let read_shape = |row_index, text: &str| {
+        read_sheet(|sheet| drop(sheet.insert_shape(row_index, 0, &rust_xlsxwriter::Shape::textbox().set_text(text))))
+    };
+    assert_refusal(read_shape(9, "Row 3 is cancelled"), "\"Row 3 is cancelled\": a text box");
+    assert_refusal(read_shape(2, ""), "an image or a shape over rows 3 to");
+    assert_eq!(list_skipped_rows(&read_shape(9, "").unwrap()), [10]);
 }
