@@ -150,7 +150,11 @@ impl Relay {
     async fn fetch_document(&self, client: &ObliviousClient) -> Result<(), RelayFailure> {
         let request = Request::get(resources::DISCOVERY_PATH).body(Bytes::new()).expect("the path is valid");
         let record_traffic = |traffic| client.record_traffic(None, resources::DISCOVERY_PATH, traffic);
-        let body = self.call_relay(client, request, MAX_DOCUMENT_BYTES, record_traffic).await?;
+        let body = self.call_relay(client, request, MAX_DOCUMENT_BYTES, record_traffic).await;
+        let body = body.map_err(|failure| match failure {
+            RelayFailure::Refusal { status, .. } if !failure.is_rate_limit() => RelayFailure::MissingDocument(status),
+            failure => failure,
+        })?;
         let document: DiscoveryDocument = decode_response(200, &body)?;
         let clock_offset_ms = document.time_ms.checked_signed_diff(get_time_ms()).unwrap_or_default();
         self.clock_offset_ms.store(clock_offset_ms, Ordering::Relaxed);
@@ -237,6 +241,9 @@ pub(crate) enum RelayFailure {
     Exchange(#[from] ClientError),
     #[error("HTTP status {}: {message}", status.as_u16())]
     Refusal { status: StatusCode, message: String, is_unreachable: bool },
+    /// A relay need only forward requests, so this says nothing of the gateway.
+    #[error("it serves no discovery document (HTTP status {})", .0.as_u16())]
+    MissingDocument(StatusCode),
     #[error("it has no certified key that {0} accepts")]
     MissingKey(GatewayId),
     #[error("the response is not the gateway's: {0}")]
@@ -269,7 +276,7 @@ impl RelayFailure {
         match self {
             Self::Exchange(error) => !matches!(error, ClientError::Transport(_)),
             Self::Refusal { .. } => self.is_rate_limit(),
-            Self::QueueTimeout => true,
+            Self::QueueTimeout | Self::MissingDocument(_) => true,
             Self::MissingKey(_) | Self::InvalidResponse(_) => false,
         }
     }

@@ -17,6 +17,8 @@ use tokio::time::{sleep, timeout};
 
 /// A write that nothing depends on gets this many hedge delays. A new connection and one hedge fit that time.
 const WRITE_TIMEOUT_FACTOR: u32 = 6;
+/// A submission waits this long for its notice, or half of the timeout if that is less. Its anchor ages meanwhile.
+const MAX_NOTICE_TIME: Duration = Duration::from_secs(10);
 /// The pause after both hosts have failed to store a notice.
 const NOTICE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a notice waits for its second host. On a fast device, the proof can end sooner.
@@ -104,7 +106,7 @@ async fn deliver_to_current_hosts(
 }
 
 impl Network {
-    /// The submission follows any result, so this gives up only on hosts that are full, or down for half of the timeout.
+    /// The submission follows any result, so this gives up only on hosts that are full, or down for [`MAX_NOTICE_TIME`].
     pub(crate) async fn store_notice(&self, notice: &septet_account::Notice) -> Result<()> {
         let (hosts, payee, state_nullifier) = (self.shared.get_hosts()?, notice.payee, notice.nullifier);
         {
@@ -138,7 +140,11 @@ impl Network {
             }
         };
         let short_timeout = hosts.get_hedge_delay() * WRITE_TIMEOUT_FACTOR;
-        let time_limit = if is_outage { short_timeout } else { short_timeout.max(self.shared.get_timeout() / 2) };
+        let time_limit = if is_outage {
+            short_timeout
+        } else {
+            short_timeout.max(MAX_NOTICE_TIME.min(self.shared.get_timeout() / 2))
+        };
         timeout(time_limit, write).await.unwrap_or_else(|_| {
             list_gateways().into_iter().for_each(|host| relays.record_outage(host));
             Err(NetworkError::from_unavailable("no host of the payee has stored the notice in time"))

@@ -251,6 +251,12 @@ impl Network {
         Ok(last.filter(|last| last.reference.sequence == sequence))
     }
 
+    /// Returns the ledger's time at the last accepted [`Self::find_request_payments`]. The next one needs every request
+    /// that was payable since.
+    pub fn get_request_search_time_ms(&self) -> u64 {
+        self.lock_records().get_value(&Key::RequestSearchTime).unwrap_or_default()
+    }
+
     /// Finds the payments of the requests with `tags` that no accepted call has found.
     pub async fn find_request_payments(&self, tags: &[RequestTag]) -> Result<Mail> {
         self.read_mail_consistently(|| async {
@@ -290,7 +296,7 @@ impl Network {
                     }
                 }
             }
-            mail.progress.request_ends = Some(lookups);
+            mail.progress.request_ends = Some((lookups, horizon.time_ms));
             Ok(mail)
         })
         .await

@@ -59,6 +59,8 @@ pub(crate) enum Key {
     Coverage,
     /// A receipt that one of the payee's hosts lacks, by its hash.
     Receipt(Digest),
+    /// The ledger's time at the end of the last search for the payments of requests.
+    RequestSearchTime,
 }
 
 impl Key {

@@ -31,6 +31,15 @@ async fn fails_over_from_a_relay_that_is_down() {
     assert_fails_over(&network.create_client("first")).await;
 }
 
+/// With its own schedule of retries, a request ends at the first failure that the gateway can have caused.
+#[tokio::test]
+async fn blames_no_gateway_for_a_relay_without_a_discovery_document() {
+    let mut network = Network::start().await;
+    network.serve_first_relay(Router::new());
+    let options = septet_oblivious::RequestOptions { relay_index: Some(0), ..Default::default() };
+    assert_fails_over(&network.create_client("first").with_request_options(options)).await;
+}
+
 #[tokio::test]
 async fn fails_over_from_a_relay_that_invents_responses() {
     for (status, size) in [(200, 0), (200, 4_128), (200, 8 << 20), (307, 0), (400, 0), (429, 100)] {

@@ -22,7 +22,7 @@ pub(super) struct ScanOptions {
 pub struct SyncCommand {
     #[command(flatten)]
     scan: ScanOptions,
-    /// Also ask the banks for the payments of all open requests
+    /// Also ask the banks for the payments of your requests
     #[arg(long)]
     full: bool,
 }

@@ -148,7 +148,9 @@ impl MailboxRecord {
     /// A host may have lost versions that other copies know, and they would ignore a new snapshot with one of those. Its
     /// first version therefore follows from the hour, on which two concurrent copies agree, so that the host refuses one.
     pub fn get_next_version(&self, time_ms: u64) -> u64 {
-        let first_version = if self.min_snapshot_version == 0 { time_ms / HOUR_MS * VERSIONS_PER_HOUR } else { 0 };
+        // The snapshot of another copy must not be replaced unread.
+        let is_empty = self.min_snapshot_version == 0 && self.read_time_ms + HOUR_MS > time_ms;
+        let first_version = if is_empty { time_ms / HOUR_MS * VERSIONS_PER_HOUR } else { 0 };
         first_version.max(self.snapshot_version + 1)
     }
 

@@ -65,7 +65,7 @@ pub struct MailProgress {
     /// The newest restart that the following positions reflect.
     restart_time_ms: u64,
     pub(crate) public_notes_end: Option<u64>,
-    pub(crate) request_ends: Option<RequestLookups>,
+    pub(crate) request_ends: Option<(RequestLookups, u64)>,
     scan_end: Option<u64>,
 }
 
@@ -239,7 +239,10 @@ impl Network {
         if progress.restart_time_ms == self.get_restart_time_ms() {
             let mut records = self.lock_records();
             progress.public_notes_end.inspect(|end| records.set_value(Key::PublicNotes, end));
-            progress.request_ends.inspect(|ends| records.set_value(Key::RequestLookups, ends));
+            if let Some((ends, time_ms)) = &progress.request_ends {
+                records.set_value(Key::RequestLookups, ends);
+                records.set_value(Key::RequestSearchTime, time_ms);
+            }
             progress.scan_end.inspect(|end| records.set_value(Key::ScanPosition, end));
         }
     }

@@ -25,7 +25,7 @@ pub struct SyncOptions {
     pub scans_outputs: bool,
     /// If the mailboxes have lost messages, a sync scans up to this many outputs anyway. The default is 65,536.
     pub max_scan_count: Option<u64>,
-    /// Asks the banks for deposits and for the payments of all open requests, without any sign that the hosts lack them.
+    /// Asks the banks for deposits and for the payments of the stored requests, without any sign that the hosts lack them.
     pub is_full: bool,
 }
 
@@ -211,7 +211,8 @@ impl Wallet {
         self.engine.run_command(Vec::new(), open).await
     }
 
-    async fn find_request_payments(&self, time_ms: u64) -> Result<()> {
+    async fn find_request_payments(&self) -> Result<()> {
+        let time_ms = self.engine.network.get_request_search_time_ms();
         let list_tags = move |store: &Store| {
             let requests = store.account.as_ref().map(|account| account.list_open_requests(&store.records, time_ms));
             Ok(requests.transpose()?.iter().flatten().map(PaymentRequest::get_lookup_tag).collect())
@@ -291,7 +292,7 @@ impl Wallet {
         };
         tokio::try_join!(read_mailboxes, self.receive_public_notes(options.is_full))?;
         if options.is_full || self.get_status().unscanned_count > 0 {
-            self.find_request_payments(time_ms).await?;
+            self.find_request_payments().await?;
         }
         self.scan_outputs(options).await?;
         if is_listening {
