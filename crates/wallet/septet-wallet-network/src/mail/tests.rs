@@ -195,7 +195,12 @@ fn run_model(seed: u64, has_fixed_hosts: bool, trace: &mut String) {
                 loss_count += 1;
                 world.hosts.insert(name, Host { disk_number: loss_count, ..Host::default() });
             }
-            13 if !has_fixed_hosts => {
+            // Hosts of version 0.4.0 let messages expire.
+            13 if has_fixed_hosts => {
+                loss_count += 1;
+                world.hosts.entry(name).and_modify(|host| host.start_index = host.messages.len() as u64);
+            }
+            13 => {
                 (0..world.rng.random_range(0..4)).for_each(|_| world.add_host());
                 world.change_directory();
             }
