@@ -6,10 +6,10 @@ Found by reviews of the design and the history. A receipt was dropped after thre
 
 **Cause.** Each limit relied on another path as its fallback.
 
-**Fix.** A receipt ends when both hosts of the newest directory have acknowledged it. `pay` gives a healthy second host six hedge delays instead of one. A notice is repeated for ten seconds, unless both hosts are full or known to be down. One of the payer's own hosts gets a second copy in only one sync, after it has answered a read, because it could name the payer by refusing it in several.
+**Fix.** A receipt ends when both hosts of the newest directory have acknowledged it. `pay` gives a healthy second host six hedge delays instead of one. A notice gets four attempts and ten seconds, unless both hosts are full or known to be down. One of the payer's own hosts gets a second copy in only one sync, after it has answered a read, because it could name the payer by refusing it in several.
 
 **Rejected.** Refusing to pay without a notice would let two hosts, or anyone who fills the mailboxes, stop payments. [What remains](../open/payment-without-any-message.md) follows from that.
 
-**Cost.** The first payment in an outage of both hosts waits ten seconds, once in ten minutes. A receipt for an abandoned full mailbox is repeated in every sync.
+**Cost.** The first payment in an outage of both hosts waits 1.5 s, or ten if they hang, once in ten minutes. A receipt for an abandoned full mailbox is repeated in every sync.
 
 **Tests.** `repeats_a_receipt_until_a_host_has_it` and `waits_for_a_slow_host_to_store_a_notice`.

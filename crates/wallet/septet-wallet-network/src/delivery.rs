@@ -21,6 +21,7 @@ const WRITE_TIMEOUT_FACTOR: u32 = 6;
 const MAX_NOTICE_TIME: Duration = Duration::from_secs(10);
 /// The pause after both hosts have failed to store a notice.
 const NOTICE_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_NOTICE_ATTEMPTS: usize = 4;
 /// How long a notice waits for its second host. On a fast device, the proof can end sooner.
 const NOTICE_STRAGGLER_DELAY: Duration = Duration::from_millis(100);
 /// The wallet remembers the payees of this many attempts. One account has at most 64 at a time.
@@ -106,7 +107,7 @@ async fn deliver_to_current_hosts(
 }
 
 impl Network {
-    /// The submission follows any result, so this gives up only on hosts that are full, or down for [`MAX_NOTICE_TIME`].
+    /// The submission follows any result, so this gives up only on hosts that are full, keep failing or stay silent.
     pub(crate) async fn store_notice(&self, notice: &septet_account::Notice) -> Result<()> {
         let (hosts, payee, state_nullifier) = (self.shared.get_hosts()?, notice.payee, notice.nullifier);
         {
@@ -132,12 +133,16 @@ impl Network {
         let prepare = || Ok(hosts.prepare_delivery(&payee.encryption_key, &message, &mut rand::rng())?);
         let write = async {
             let mut delivery = None;
-            loop {
+            for attempt_index in 0..if is_outage { 1 } else { MAX_NOTICE_ATTEMPTS } {
+                if attempt_index > 0 {
+                    sleep(NOTICE_RETRY_INTERVAL).await;
+                }
                 match deliver_to_current_hosts(&hosts, &mut delivery, prepare, straggler_delay).await? {
-                    Err(error) if !is_outage && !is_full(&error) => sleep(NOTICE_RETRY_INTERVAL).await,
-                    result => return Ok(result?),
+                    Err(error) if !is_full(&error) => {}
+                    result => return Ok(Some(result?)),
                 }
             }
+            Result::<_>::Ok(None)
         };
         let short_timeout = hosts.get_hedge_delay() * WRITE_TIMEOUT_FACTOR;
         let time_limit = if is_outage {
@@ -145,9 +150,9 @@ impl Network {
         } else {
             short_timeout.max(MAX_NOTICE_TIME.min(self.shared.get_timeout() / 2))
         };
-        timeout(time_limit, write).await.unwrap_or_else(|_| {
+        timeout(time_limit, write).await.unwrap_or(Ok(None))?.ok_or_else(|| {
             list_gateways().into_iter().for_each(|host| relays.record_outage(host));
-            Err(NetworkError::from_unavailable("no host of the payee has stored the notice in time"))
+            NetworkError::from_unavailable("no host of the payee has stored the notice in time")
         })
     }
 

@@ -7,7 +7,7 @@ use septet_account::{Input, Keys, Notice, Request};
 use septet_crypto::{Amount, BankId, Note, Nullifier, encode};
 use septet_mailbox::{
     Cursor, GetContext, HostRequest as _, Mailbox, Message, OwnerCommand, OwnerKey, OwnerRequest, OwnerResponse, Page,
-    Refusal, RefusalCode, WriteMessage,
+    Refusal, RefusalCode, Snapshot, WriteMessage,
 };
 use septet_wallet_network::{ConnectionSettings, Mail, Network as WalletNetwork, SharedNetwork};
 use tokio::runtime::Handle;
@@ -340,6 +340,35 @@ async fn reports_the_messages_that_are_missing_after_the_snapshot_of_another_cop
     let restored = open_wallet(&network, 2, &Records::new());
     read_all_mail(&restored).await;
     assert_eq!(restored.count_unscanned_outputs(), 9);
+}
+
+/// That version has read the notice at both hosts, has stored a snapshot, and has since found the first host empty.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn continues_from_the_records_and_the_snapshots_of_version_0_4_0() {
+    let ((network, set_forgeries), mut records) = (start_network_with_forgeries().await, Records::new());
+    store_notice_at_both_hosts(&network).await;
+    let key = OwnerKey::new(create_keys(2).get_decryption_key().as_bytes());
+    for session in network.client.open_sessions(&key).unwrap() {
+        let cursor = session.read_messages(Cursor::default(), Duration::ZERO).await.unwrap().cursor;
+        let snapshot = Snapshot { version: 1, content: encode(&(None::<()>, vec![7u8])).into() };
+        session.store_snapshot(&snapshot, Some(cursor)).await.unwrap();
+        records.insert(encode(&(7u8, session.get_host_name())), encode(&(1u8, cursor, 1u64, None::<u64>)));
+    }
+    records.extend([(vec![17], encode(&(1u8, HOST_NAMES[1], 0u64))), (vec![18], encode(&(1u8, vec![HOST_NAMES[1]])))]);
+    let payee = open_wallet(&network, 2, &records);
+    assert!(payee.has_unread_mailbox());
+    payee.prefetch_witness().await.unwrap();
+    for (forgery, expected) in [(forge_invalid_responses(), 9), (None, 0)] {
+        set_forgeries([None, forgery]);
+        assert!(read_all_mail(&payee).await.is_empty());
+        assert_eq!(payee.count_unscanned_outputs(), expected);
+    }
+
+    let restored = open_wallet(&network, 2, &Records::new());
+    let inputs = read_all_mail(&restored).await;
+    assert!(matches!(&inputs[..], [Input::MergeSnapshot(content), ..] if content == &[7]), "{inputs:?}");
+    restored.require_snapshot(9);
+    assert_eq!(restored.count_unscanned_outputs(), 0);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
