@@ -121,6 +121,7 @@ Most bugs have a file of their own. [`bugs/open`](bugs/open) has those that are 
 | [console-safeguards](console-safeguards.md) | Two people for each approval, and one payout for each withdrawal. |
 | [transfer-decisions](transfer-decisions.md) | Rejections of transfers, beneficiaries, and the return of a withdrawal. |
 | [books](books.md) | Positions, settlement between banks, batches of deposits, and how a claim reaches its bank. |
+| [payout-files](payout-files.md) | One state for each payout by file, through gaps, failovers and returns. |
 | [console-recovery](console-recovery.md) | What a console does when its database is older than the ledger. |
 | [console-search](console-search.md) | The one rule by which every search reads its text. |
 | [console-order-cost](console-order-cost.md) | What an order costs the consoles. |

@@ -80,6 +80,18 @@ def enable_payout_files(network: Network) -> None:
     network.run_command("devnet", "up")
 
 
+def check_return_of_exported_payout(consoles: Consoles, reference: str, message_id: str) -> None:
+    claim = consoles.network.run_wallet_command(WALLET, "return-claim", reference)["return_claim"]
+    maker = consoles.open_page(BANK, "maker", "/payouts/returns")
+    fill_form(maker, {"Return claim": claim})
+    click_button(maker, "Send to a checker")
+    expect_text(maker, message_id)
+    maker.get_by_label("will never execute this payment").check()
+    click_button(maker, "Send to a checker")
+    expect_text(maker, "No money moves until then")
+    expect_text(consoles.open_page(BANK, "checker", "/transfer-requests"), message_id)
+
+
 def test_treasurer_downloads_valid_files(consoles: Consoles, network: Network, tmp_path: Path) -> None:
     enable_payout_files(network)
     start = datetime.now(UTC).replace(microsecond=0)
@@ -101,11 +113,21 @@ def test_treasurer_downloads_valid_files(consoles: Consoles, network: Network, t
     wait_for_block_after(network, end)
     click_link(maker, "Books")
     check_page(maker, "books", "Not due yet")
-    fill_form(maker, {"From": start.isoformat(), "Until": end.isoformat(), "Account to debit": IBAN})
+    expect_text(maker, "Waiting for a file: 2 payouts")
+    fill_form(maker, {"From": start.isoformat(), "Until": end.isoformat(), "Account to debit": "DE00"})
+    click_button(maker, "Download pain.001")
+    expect_text(maker, "Invalid debtor account")
+    assert maker.get_by_label("Until").input_value() == end.isoformat()
+    fill_form(maker, {"Account to debit": IBAN})
     with maker.expect_download() as download:
         click_button(maker, "Download pain.001")
-    payments = decode_message(download.value.path(), PAIN_001)["CstmrCdtTrfInitn"]["PmtInf"][0]["CdtTrfTxInf"]
+    initiation = decode_message(download.value.path(), PAIN_001)["CstmrCdtTrfInitn"]
+    payments = [payment for group in initiation["PmtInf"] for payment in group["CdtTrfTxInf"]]
     assert [payment["PmtId"]["EndToEndId"] for payment in payments] == [first, second]
+    check_return_of_exported_payout(consoles, first, initiation["GrpHdr"]["MsgId"])
+    click_link(maker, "Books")
+    expect_text(maker, "Waiting for a file: 0 payouts")
+    assert datetime.fromisoformat(maker.get_by_label("From").input_value()) == end
 
     entries = []
     for day in sorted({start.date() - timedelta(days=1), start.date(), end.date()}):

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A console exports a payout file, whose download fails, and a restart after five lost disks loses the period's anchor.
 # A standby database exports the payout in another period. The first database returns, and repeats its download.
-# Expected: that download lacks the payout, and the payout is uncertain.
+# Expected: the standby needs a checker's finding first, that download lacks the payout, and the payout is uncertain.
 # Requires curl.
 support_directory=$(realpath "$(dirname "$0")/support")
 source "$(dirname "$0")/lib.sh"
@@ -40,7 +40,16 @@ for bank in {1..5}; do rm -r "$(get_bank_directory "$bank")/data"; done
 restore_backup standby
 restart_ledger 1
 provision_maker
-wait_until 60 export_payouts $((end_seconds + 1)) standby.xml || abort_setup 'the standby exports no file'
+is_export_decided() { export_payouts "$1" "$2" 2>error.txt || grep -q 'no payout from' error.txt; }
+wait_until 60 is_export_decided $((end_seconds + 1)) unchecked.xml || abort_setup "the export failed: $(<error.txt)"
+if grep -qs "$reference" unchecked.xml; then
+    record_failure "the standby repeats the payout of $reference without a finding"
+    report_result
+fi
+run_at_bank 1 officer provision checker-1 --role checker --url "http://127.0.0.1:$((base_port + 3))" \
+    --credentials checker.json >/dev/null || abort_setup 'cannot provision the checker'
+septet customer complete-payout "$reference" --finding not_sent --credentials checker.json
+wait_until 60 export_payouts $(($(date +%s) + 2)) standby.xml || abort_setup 'the standby exports no file'
 grep -q "$reference" standby.xml || abort_setup "the standby's file lacks $reference"
 
 stop_bank 1
@@ -48,8 +57,7 @@ restore_backup primary
 start_bank 1
 wait_for_banks 1 || abort_setup 'bank 1 is not ready'
 provision_maker
-is_export_decided() { export_payouts "$end_seconds" repeated.xml 2>error.txt || grep -q 'no payout from' error.txt; }
-wait_until 60 is_export_decided || abort_setup "the repeated export failed: $(<error.txt)"
+wait_until 60 is_export_decided "$end_seconds" repeated.xml || abort_setup "the repeated export failed: $(<error.txt)"
 ! grep -qs "$reference" repeated.xml || record_failure "two files have the payout of $reference"
 states=$(septet customer open-payouts --json | jq -c '[.items[].state]')
 [[ $states == '["uncertain"]' ]] || record_failure "the open payouts are $states, expected one that is uncertain"

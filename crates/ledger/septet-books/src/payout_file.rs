@@ -7,6 +7,7 @@ use crate::{
 use septet_crypto::{Amount, BankId, LedgerId, hash_value};
 use septet_ledger::{Beneficiary, BeneficiaryError, Currency, PaymentReference};
 use std::{
+    fmt,
     io::{self, Write},
     str::FromStr,
 };
@@ -28,6 +29,12 @@ impl FromStr for DebtorAccount {
 
     fn from_str(text: &str) -> Result<Self, DebtorAccountError> {
         text.parse().map(Self).map_err(DebtorAccountError)
+    }
+}
+
+impl fmt::Display for DebtorAccount {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.0.get_canonical_form())
     }
 }
 
@@ -65,10 +72,13 @@ pub struct PayoutFile {
 
 impl PayoutFile {
     /// Returns the message's id, by which a payment system detects a second copy.
-    ///
-    /// It depends only on the period, because a return or a restore can remove payouts between two exports.
     pub fn compute_id(&self) -> String {
-        let hash = hash_value("septet/payout-file/v1", &(self.ledger_id, self.bank, self.start_ms, self.end_ms));
+        Self::derive_id(self.ledger_id, self.bank, self.start_ms, self.end_ms)
+    }
+
+    /// Returns the id of `bank`'s file for a period, which a console that knows only the period can thus name.
+    pub fn derive_id(ledger_id: LedgerId, bank: BankId, start_ms: u64, end_ms: u64) -> String {
+        let hash = hash_value("septet/payout-file/v1", &(ledger_id, bank, start_ms, end_ms));
         format!("SEPTET-{:.28}", hash.to_string())
     }
 

@@ -40,7 +40,7 @@ enum Action {
         #[arg(long = "output", value_name = "FILE")]
         output_path: PathBuf,
     },
-    /// Download the payouts that were recorded in a past period, as ISO 20022 pain.001
+    /// Download the payouts that no file has yet, or an earlier file again, as ISO 20022 pain.001
     PayoutFile {
         /// The start of the period, such as "2027-01-31 09:00". Use the --until of the previous file
         #[arg(long, value_name = "TIME", value_parser = parse_time)]
@@ -51,6 +51,9 @@ enum Action {
         /// The bank's account that pays, as an IBAN or as BIC/ACCOUNT
         #[arg(long, value_name = "ACCOUNT")]
         debtor_account: String,
+        /// The MsgId of an earlier file that your payment system will never execute; the new file takes over its payouts
+        #[arg(long, value_name = "MSGID")]
+        replace: Option<String>,
         /// The file to write
         #[arg(long = "output", value_name = "FILE")]
         output_path: PathBuf,
@@ -95,8 +98,8 @@ impl BooksCommand {
                 })
                 .await
             }
-            Action::PayoutFile { from, until, debtor_account, output_path } => {
-                let query = PayoutFileQuery { start_ms: from, end_ms: until, debtor_account };
+            Action::PayoutFile { from, until, debtor_account, replace, output_path } => {
+                let query = PayoutFileQuery { start_ms: from, end_ms: until, debtor_account, replace };
                 save_download(&output_path, output, async |file| client.download_payouts(&query, file).await).await
             }
             Action::Events { cursor, limit } => {

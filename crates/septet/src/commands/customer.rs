@@ -107,6 +107,9 @@ enum Action {
         /// Confirm that this many earlier settlements, which a refusal has reported, led to no payment
         #[arg(long, value_name = "COUNT", requires = "finding")]
         earlier_settlement_count: Option<u8>,
+        /// Confirm that the payout file with this MsgId, which a refusal has named, will never pay it
+        #[arg(long, value_name = "MSGID")]
+        unpaid_file: Option<String>,
     },
     /// Ask a checker to return a withdrawal that cannot be paid out to the account that made it
     Return {
@@ -115,6 +118,9 @@ enum Action {
         /// If a payout was recorded: the bank's accounts show that its money was not sent, or has come back
         #[arg(long)]
         confirm_unpaid: bool,
+        /// Confirm that the payout file with this MsgId, which a refusal has named, will never pay it
+        #[arg(long, value_name = "MSGID")]
+        unpaid_file: Option<String>,
     },
     /// List the returned withdrawals, or find them by payment reference
     Returns(PageOptions),
@@ -283,9 +289,10 @@ impl CustomerCommand {
                 });
                 output.print(&page, table)
             }
-            Action::CompletePayout { reference, finding, earlier_settlement_count } => {
-                let payout =
-                    client.complete_payout(reference, PayoutCompletion { finding, earlier_settlement_count }).await?;
+            Action::CompletePayout { reference, finding, earlier_settlement_count, unpaid_file } => {
+                let payout = client
+                    .complete_payout(reference, PayoutCompletion { finding, earlier_settlement_count, unpaid_file })
+                    .await?;
                 let text = if finding == Some(PayoutFinding::Sent) {
                     format!("Withdrawal {reference} is paid. Do not pay again.")
                 } else {
@@ -298,8 +305,8 @@ impl CustomerCommand {
                 };
                 output.print(&payout, text)
             }
-            Action::Return { claim, confirm_unpaid } => {
-                let request = client.request_return(&ReturnRequest { claim, confirm_unpaid }).await?;
+            Action::Return { claim, confirm_unpaid, unpaid_file } => {
+                let request = client.request_return(&ReturnRequest { claim, confirm_unpaid, unpaid_file }).await?;
                 output.print(&request, format_args!("Nothing is credited yet: {}.", request.describe_wait()))
             }
             Action::Returns(options) => {

@@ -68,7 +68,7 @@ async fn make_scoped_requests(client: &ConsoleClient) -> Vec<(Scope, Option<Erro
     let deposit = DepositRequest { reference: "1".into(), account_id: AccountId(1.into()), amount: Amount(1) };
     let claim =
         WithdrawalClaim { reference: "P1-00000000".parse().unwrap(), beneficiary: "A".into(), blinding: [0; 32] };
-    let payouts = PayoutFileQuery { start_ms: 0, end_ms: 1, debtor_account: "TESTUS33/1".into() };
+    let payouts = PayoutFileQuery { start_ms: 0, end_ms: 1, debtor_account: "TESTUS33/1".into(), replace: None };
     let statement = client.download_daily_statement(day, StatementFormat::Csv, &mut sink()).await;
     vec![
         (Scope::ReadBooks, get_error_code(client.get_positions(MomentQuery::default()).await)),
@@ -145,11 +145,11 @@ async fn check_service_accounts(consoles: &Consoles) {
     assert_eq!(Vec::from_iter(actions), ["add_service_account", "confirm_officer"]);
 }
 
-fn read_credentials(consoles: &Consoles, bank: u8, role: OfficerRole) -> Credentials {
+pub fn read_credentials(consoles: &Consoles, bank: u8, role: OfficerRole) -> Credentials {
     Credentials::read(&Credentials::get_test_officer_path(&consoles.devnet.get_bank(to_bank(bank)).path, role)).unwrap()
 }
 
-fn create_sign_in(credentials: Credentials) -> SignInRequest {
+pub fn create_sign_in(credentials: Credentials) -> SignInRequest {
     let code = generate_totp_code(&credentials.totp_secret.unwrap()).unwrap();
     SignInRequest { username: credentials.username, password: credentials.password.unwrap(), code }
 }

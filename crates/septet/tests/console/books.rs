@@ -13,12 +13,13 @@ use septet_crypto::{AccountId, Amount, BankId, OrderId};
 use septet_devnet::ProcessId;
 use septet_fixtures::{create_hold_row, create_order, create_seizure_row};
 use septet_ledger::{
-    Approvable as _, ApprovedOrder, HoldId, Operation, Order, OrderAction, PaymentReference, Role,
+    Approvable as _, ApprovedOrder, HoldId, Operation, Order, OrderAction, PaymentReference, Role, WithdrawalClaim,
     view::{FindHolds, GetInquiryId},
 };
 use serde_json::Value;
 
 use crate::{
+    access::{create_sign_in, read_credentials},
     common::{create_identity, retry_until_ok, wait_until},
     consoles::*,
     payouts::{run_named_wallet, run_wallet_command, settle_unsent_payout},
@@ -183,7 +184,8 @@ async fn sum_statements(client: &ConsoleClient, days: &BTreeSet<Day>) -> i128 {
 }
 
 async fn download_payouts(client: &ConsoleClient, start_ms: u64, end_ms: u64) -> septet_console::Result<String> {
-    let (query, mut file) = (PayoutFileQuery { start_ms, end_ms, debtor_account: IBAN.into() }, Vec::new());
+    let (query, mut file) =
+        (PayoutFileQuery { start_ms, end_ms, debtor_account: IBAN.into(), replace: None }, Vec::new());
     client.download_payouts(&query, &mut file).await.map(|_| String::from_utf8(file).unwrap())
 }
 
@@ -237,8 +239,11 @@ async fn agrees_to_the_cent_after_faults_and_restores() {
     let file = retry_until_ok(async || download_payouts(&core, start_ms, end_ms + 1_000).await).await;
     assert_eq!((file.matches("<CdtTrfTxInf>").count(), file.contains(&paid.to_string())), (1, true));
     let claim = run_wallet_command(&consoles, &["return-claim", &returned.to_string()]);
-    let request =
-        ReturnRequest { claim: claim["return_claim"].as_str().unwrap().parse().unwrap(), confirm_unpaid: false };
+    let request = ReturnRequest {
+        claim: claim["return_claim"].as_str().unwrap().parse().unwrap(),
+        confirm_unpaid: false,
+        unpaid_file: None,
+    };
     let request = consoles.get_maker(1).request_return(&request).await.unwrap();
     consoles.get_checker(1).approve_transfer(request.request_number).await.unwrap();
     let order_id = seize_money(&consoles, payee, other);
@@ -325,11 +330,48 @@ pub async fn wait_for_period_end(consoles: &Consoles) -> u64 {
     end_ms
 }
 
-async fn request_unpaid_return(consoles: &Consoles, reference: PaymentReference) -> u64 {
+async fn request_unpaid_return(consoles: &Consoles, reference: PaymentReference, unpaid_file: Option<String>) -> u64 {
     let claim = run_wallet_command(consoles, &["return-claim", &reference.to_string()]);
-    let request =
-        ReturnRequest { claim: claim["return_claim"].as_str().unwrap().parse().unwrap(), confirm_unpaid: true };
+    let request = ReturnRequest {
+        claim: claim["return_claim"].as_str().unwrap().parse().unwrap(),
+        confirm_unpaid: true,
+        unpaid_file,
+    };
     consoles.get_maker(1).request_return(&request).await.unwrap().request_number
+}
+
+/// Settles as not sent a payout that another database's file may have, which needs the id from a refusal.
+async fn settle_despite_files(
+    checker: &ConsoleClient,
+    claim: &WithdrawalClaim,
+    earlier_settlement_count: Option<u8>,
+) -> septet_console::Result<Payout> {
+    let refusal = settle_unsent_payout(checker, claim, earlier_settlement_count).await.unwrap_err();
+    let unpaid_file = Some(refusal.message.split_once("--unpaid-file ").expect(&refusal.message).1.to_owned());
+    let completion = PayoutCompletion { finding: Some(PayoutFinding::NotSent), earlier_settlement_count, unpaid_file };
+    checker.complete_payout(claim.reference, completion).await
+}
+
+/// Settles `reference` as not sent on its page, with the `checked_boxes`, and returns the page that follows.
+async fn submit_finding_form(consoles: &Consoles, reference: PaymentReference, checked_boxes: &[&str]) -> String {
+    let credentials = read_credentials(consoles, 1, OfficerRole::Checker);
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only([]).redirect(reqwest::redirect::Policy::none());
+    let (http, url) = (http.build().unwrap(), credentials.console_url.clone());
+    let create_form = |path: &str, body: String| {
+        http.post(format!("{url}{path}")).header("content-type", "application/x-www-form-urlencoded").body(body)
+    };
+    let body = serde_urlencoded::to_string(create_sign_in(credentials)).unwrap();
+    let response = create_form("/sign-in", body).send().await.unwrap();
+    let cookie = response.headers()["set-cookie"].to_str().unwrap().split(';').next().unwrap().to_owned();
+    let path = format!("/payouts/open/{reference}");
+    let page = http.get(format!("{url}{path}")).header("cookie", &cookie).send().await.unwrap().text().await.unwrap();
+    let copy_field = |name: &&str| {
+        let (_, rest) = page.split_once(&format!("name=\"{name}\" value=\"")).expect(&page);
+        format!("&{name}={}", rest.split_once('"').unwrap().0)
+    };
+    let fields = String::from_iter(checked_boxes.iter().chain(&["csrf_token"]).map(copy_field));
+    let request = create_form(&path, format!("finding=not_sent{fields}")).header("cookie", cookie);
+    request.send().await.unwrap().text().await.unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -359,32 +401,30 @@ async fn puts_no_payout_into_two_files() {
         assert!(consoles.get_maker(1).pay_out_withdrawal(claim).await.unwrap().is_paid_by_file);
     }
     let error = consoles.get_maker(1).pay_out_withdrawal(&claims[0]).await.unwrap_err();
-    assert!(error.message.ends_with("the payout file of that time pays it"), "{error}");
+    assert!(error.message.ends_with("the next payout file pays it"), "{error}");
     let end_ms = wait_for_period_end(&consoles).await;
     consoles.get_maker(1).pay_out_withdrawal(&claims[3]).await.unwrap();
     create_backup(&consoles, "after-payouts");
 
     // The maker has confirmed that the money is unpaid, and a file would make that false before the approval.
-    let request_number = request_unpaid_return(&consoles, returned).await;
+    let request_number = request_unpaid_return(&consoles, returned, None).await;
     let file_during_return = read_payout_file(&consoles, 1, end_ms).await;
     consoles.get_checker(1).reject_transfer(request_number).await.unwrap();
     let (message_id, references) = read_payout_file(&consoles, 1, end_ms).await.unwrap();
     assert_eq!(references, [returned, settled, paid]);
     let overlapping_file = read_payout_file(&consoles, 1, end_ms + 1).await;
-    consoles.get_checker(1).approve_transfer(request_unpaid_return(&consoles, returned).await).await.unwrap();
+    let request_number = request_unpaid_return(&consoles, returned, Some(message_id)).await;
+    consoles.get_checker(1).approve_transfer(request_number).await.unwrap();
     let file_after_return = read_payout_file(&consoles, 1, end_ms).await;
 
-    assert_eq!(
-        [file_during_return, overlapping_file, file_after_return],
-        [Err(ErrorCode::Conflict), Err(ErrorCode::Conflict), Ok((message_id, vec![settled, paid]))]
-    );
+    assert_eq!([file_during_return, overlapping_file, file_after_return], [const { Err(ErrorCode::Conflict) }; 3]);
 
     // A second database pays one payout in a later file, and stops after it has settled another.
     restore_backup(&mut consoles, "before-payouts").await;
     let settle_payout = async |consoles: &Consoles, claim, earlier_count| {
         let result = consoles.get_maker(1).pay_out_withdrawal(claim).await;
         assert_eq!(get_error_code(result), Some(ErrorCode::AlreadyPaidOut));
-        settle_unsent_payout(consoles.get_checker(1), claim, earlier_count).await.map_err(|error| error.code).map(drop)
+        settle_despite_files(consoles.get_checker(1), claim, earlier_count).await.map_err(|error| error.code).map(drop)
     };
     let second_start_ms = wait_for_period_end(&consoles).await;
     settle_payout(&consoles, &claims[1], None).await.unwrap();
@@ -410,7 +450,10 @@ async fn puts_no_payout_into_two_files() {
     let sql = "UPDATE open_payouts SET beneficiary = 'Cash at the counter'";
     open_records(consoles.devnet.get_bank(to_bank(1))).unwrap().execute(sql, ()).unwrap();
     assert_eq!(settle_payout(&consoles, &claims[1], None).await, Err(ErrorCode::AlreadyPaidOut));
-    assert!(!settle_unsent_payout(consoles.get_checker(1), &claims[1], Some(1)).await.unwrap().is_paid_by_file);
+    let page = submit_finding_form(&consoles, settled, &["unpaid_file", "earlier_settlement_count"]).await;
+    assert!(page.contains("Pay the beneficiary now"), "{page}");
+    let payouts = consoles.get_maker(1).list_payouts(&PageQuery::default()).await.unwrap().items;
+    assert!(payouts.iter().any(|payout| payout.reference == settled && !payout.is_paid_by_file));
 }
 
 #[tokio::test(flavor = "multi_thread")]

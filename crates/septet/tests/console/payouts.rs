@@ -325,7 +325,8 @@ pub async fn settle_unsent_payout(
     claim: &WithdrawalClaim,
     earlier_settlement_count: Option<u8>,
 ) -> septet_console::Result<Payout> {
-    let completion = PayoutCompletion { finding: Some(PayoutFinding::NotSent), earlier_settlement_count };
+    let completion =
+        PayoutCompletion { finding: Some(PayoutFinding::NotSent), earlier_settlement_count, unpaid_file: None };
     retry_until_ok(async || match checker.complete_payout(claim.reference, completion.clone()).await {
         Err(error) if error.code == ErrorCode::Unavailable => Err(error),
         result => Ok(result),

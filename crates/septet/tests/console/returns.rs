@@ -36,7 +36,10 @@ async fn request_return(
     claim: &ReturnClaim,
     confirm_unpaid: bool,
 ) -> septet_console::Result<u64> {
-    Ok(maker.request_return(&ReturnRequest { claim: claim.clone(), confirm_unpaid }).await?.request_number)
+    Ok(maker
+        .request_return(&ReturnRequest { claim: claim.clone(), confirm_unpaid, unpaid_file: None })
+        .await?
+        .request_number)
 }
 
 fn sync_balance(consoles: &Consoles) -> String {

@@ -39,12 +39,15 @@ define_text_enum! {
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PayoutFileQuery {
-    /// The period's first millisecond. Use the `end_ms` of the previous file, so that each payout is in one file.
+    /// The period's first millisecond. Use the `end_ms` of the previous file. An earlier payout that no file has is included.
     pub start_ms: u64,
     /// The millisecond after the period. It must have passed.
     pub end_ms: u64,
     /// The bank's account that pays, as an IBAN or as `BIC/ACCOUNT`.
     pub debtor_account: String,
+    /// The `MsgId` of an earlier file that the payment system will never execute. The new file takes over its payouts.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replace: Option<String>,
 }
 
 /// A withdrawal that names this bank as the paying bank.

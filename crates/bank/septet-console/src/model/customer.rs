@@ -149,6 +149,9 @@ pub struct ReturnRequest {
     /// Needed if a payout was recorded: the bank's accounts show that its money was not sent, or has come back.
     #[serde(default)]
     pub confirm_unpaid: bool,
+    /// If a payout file can pay the withdrawal: the `MsgId` that a refusal states. It confirms that no such file will.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unpaid_file: Option<String>,
 }
 
 /// An approved return of a withdrawal.
@@ -220,11 +223,14 @@ pub struct PayoutCompletion {
     /// The number of earlier settlements as not sent that the checker has ruled out. A refusal states it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub earlier_settlement_count: Option<u8>,
+    /// If a payout file can pay the withdrawal: the `MsgId` that a refusal states. It confirms that no such file will.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unpaid_file: Option<String>,
 }
 
 impl From<Option<PayoutFinding>> for PayoutCompletion {
     fn from(finding: Option<PayoutFinding>) -> Self {
-        Self { finding, earlier_settlement_count: None }
+        Self { finding, ..Self::default() }
     }
 }
 
@@ -276,6 +282,9 @@ pub struct TransferRequest {
     pub payout_note_count: u64,
     /// The newest rejection of another request with this reference.
     pub earlier_rejection: Option<RequestDecision>,
+    /// Further facts that a checker must know, such as the payout file that has the payout of a return.
+    #[serde(default)]
+    pub warnings: Vec<String>,
 }
 
 impl TransferRequest {
@@ -296,7 +305,7 @@ impl TransferRequest {
             "a payout was recorded; approve only if the bank's accounts show that the money was not sent or has come back"
                 .to_owned()
         });
-        rejection.into_iter().chain(payout).collect()
+        rejection.into_iter().chain(payout).chain(self.warnings.iter().cloned()).collect()
     }
 }
 

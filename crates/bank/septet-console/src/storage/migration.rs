@@ -27,6 +27,7 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     include_str!("schema/records_persons.sql"),
     // After release 0.4.0.
     include_str!("schema/records_order_facts.sql"),
+    include_str!("schema/records_payout_files.sql"),
 ];
 
 /// The steps of `content.sqlite`.

@@ -1,13 +1,17 @@
 //! The treasurer's page: positions, the day's settlement, and the downloads.
 
-use axum::routing::get;
+use axum::{
+    response::{IntoResponse as _, Response},
+    routing::get,
+};
+use jiff::{Timestamp, tz::TimeZone};
 use maud::{Markup, html};
 use septet_ledger::Currency;
 
 use super::{
     Routes,
-    components::{format_money, render_badge, render_statistic, render_table},
-    form::{Fields, to_field_error},
+    components::{format_count, format_money, render_badge, render_error, render_statistic, render_table},
+    form::{Fields, respond_with_form, to_field_error},
     layout::render_page,
     session::Session,
 };
@@ -16,7 +20,7 @@ use crate::{
     http::Path,
     model::{BookReport, Day, MomentQuery, PayoutFileQuery, StatementFormat},
     service::{ExportedFile, Permission},
-    time::{format_time_with_seconds, parse_time},
+    time::{format_time_with_seconds, get_time_zone_name, parse_time},
 };
 
 pub(super) fn create_routes() -> Routes {
@@ -64,20 +68,37 @@ fn render_settlement(session: &Session, report: &BookReport) -> Markup {
     }
 }
 
-fn render_payout_form() -> Markup {
-    let fields = Fields::default();
-    html! {
+/// Returns the form with the submitted `fields`, or else with the end of the last file as its start.
+fn render_payout_form(session: &Session, fields: &Fields) -> Result<Markup> {
+    let status = session.console.books.get_payout_file_status(&session.officer)?;
+    let mut fields = fields.clone();
+    if let Some(end_ms) = status.last_end_ms.filter(|_| !fields.is_checked("start")) {
+        fields.set_text("start", format_exact_time(end_ms));
+    }
+    let start_hint = format!("Such as 2027-01-31 09:00, in {}", get_time_zone_name());
+    Ok(html! {
         form.card action="/books/payout-file" {
             h2 { "Payouts for the payment system" }
-            p { "Start where the previous file ended." }
+            p {
+                @if let Some(end_ms) = status.last_end_ms { "The last file ended at " (format_time_with_seconds(end_ms)) ". " }
+                "Start where your payment system's last file ends. Waiting for a file: "
+                (format_count(status.waiting_count, "payout")) "."
+            }
             .columns {
-                (fields.create_input("start", "From").with_hint("Such as 2027-01-31 09:00"))
+                (fields.create_input("start", "From").with_hint(&start_hint))
                 (fields.create_input("end", "Until").with_hint("A time that has passed"))
                 (fields.create_input("debtor_account", "Account to debit").with_hint("An IBAN, or BIC/ACCOUNT"))
             }
             button { "Download pain.001" }
+            p.hint { "To replace a file that was rejected, use " code { "septet books payout-file --replace" } "." }
         }
-    }
+    })
+}
+
+/// Formats `time_ms` so that [`parse_time`] returns exactly that time.
+fn format_exact_time(time_ms: u64) -> String {
+    let timestamp = Timestamp::from_millisecond(time_ms.cast_signed()).unwrap_or(Timestamp::MAX);
+    timestamp.display_with_offset(TimeZone::system().to_offset(timestamp)).to_string()
 }
 
 async fn show_books(session: Session) -> Result<Markup> {
@@ -108,7 +129,7 @@ async fn show_books(session: Session) -> Result<Markup> {
         }))
         (render_settlement(&session, &report))
         @if session.console.directory.config.console.pays_by_file && session.officer.has_permission(Permission::ExportPayouts) {
-            (render_payout_form())
+            (render_payout_form(&session, &Fields::default())?)
         }
     };
     let actions = html! {
@@ -124,10 +145,19 @@ async fn export_statement(session: Session, Path((day, format)): Path<(Day, Stat
     session.console.books.export_statement(&session.officer, day, format).await
 }
 
-async fn export_payouts(session: Session) -> Result<ExportedFile> {
+async fn export_payouts(session: Session) -> Result<Response> {
     let fields = Fields::from_query(&session.uri);
     let parse_field = |name| parse_time(fields.get_text(name)).map_err(|error| to_field_error(name, error));
-    let debtor_account = fields.get_text("debtor_account").into();
-    let query = PayoutFileQuery { start_ms: parse_field("start")?, end_ms: parse_field("end")?, debtor_account };
-    session.console.books.export_payouts(&session.officer, &query).await
+    let export = async {
+        let (start_ms, end_ms) = (parse_field("start")?, parse_field("end")?);
+        let debtor_account = fields.get_text("debtor_account").into();
+        let query = PayoutFileQuery { start_ms, end_ms, debtor_account, replace: None };
+        session.console.books.export_payouts(&session.officer, &query).await
+    };
+    let error = match export.await {
+        Ok(file) => return Ok(file.into_response()),
+        Err(error) => error,
+    };
+    let content = html! { (render_error(Some(&error))) (render_payout_form(&session, &fields)?) };
+    Ok(respond_with_form(render_page(&session, "Books", html! {}, content), Some(&error)))
 }

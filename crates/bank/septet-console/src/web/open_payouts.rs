@@ -2,12 +2,14 @@
 
 use axum::{response::Response, routing::get};
 use maud::{Markup, html};
-use septet_ledger::PaymentReference;
+use septet_ledger::{Beneficiary, PaymentReference};
 
 use super::{
     Routes,
-    components::{format_count, format_money, render_badge, render_error, render_paged_table, render_search},
-    form::{Submission, respond_with_form},
+    components::{
+        capitalize, format_count, format_money, render_badge, render_error, render_paged_table, render_search,
+    },
+    form::{Fields, Submission, respond_with_form},
     layout::render_page,
     session::Session,
     transfers::{render_completion_page, render_officers},
@@ -16,7 +18,7 @@ use crate::{
     ConsoleError, Result,
     http::{Path, Query},
     model::{OpenPayout, PageQuery, PayoutCompletion, PayoutFinding, PayoutState, UNKNOWN_TEXT},
-    service::{Permission, banks::FORMER_OPERATOR},
+    service::{Permission, banks::FORMER_OPERATOR, transfers::PayingFiles},
     time::format_time,
 };
 
@@ -67,10 +69,30 @@ async fn show_open_payouts(session: Session, Query(query): Query<PageQuery>) -> 
     Ok(render_page(&session, "Open payouts", html! {}, content))
 }
 
-fn render_finding_form(session: &Session, payout: &OpenPayout, earlier_count: u64) -> Markup {
+/// Returns the box by which an officer confirms that none of `files` pays.
+pub(super) fn render_file_confirmation(files: &PayingFiles) -> Markup {
+    html! { label.choice {
+        input type="checkbox" name="unpaid_file" value=(files.message_id);
+        span { "The payment system will never execute this payment from a file, or the money has come back" }
+    } }
+}
+
+pub(super) fn read_file_confirmation(fields: &Fields) -> Option<String> {
+    fields.get_all("unpaid_file").next().map(str::to_owned)
+}
+
+fn render_finding_form(
+    session: &Session,
+    payout: &OpenPayout,
+    earlier_count: u64,
+    files: Option<PayingFiles>,
+) -> Markup {
+    let is_paid_by_file = session.console.directory.config.console.pays_by_file
+        && payout.beneficiary.as_ref().is_none_or(|text| text.parse::<Beneficiary>().is_ok());
+    let effect = if is_paid_by_file { "The next payout file pays it." } else { "You are told to pay." };
     let choices = [
         (PayoutFinding::Sent, "The money was sent", "Nothing more is paid."),
-        (PayoutFinding::NotSent, "The money was not sent", "You are told to pay."),
+        (PayoutFinding::NotSent, "The money was not sent", effect),
     ];
     html! {
         p.notice.warning {
@@ -83,6 +105,7 @@ fn render_finding_form(session: &Session, payout: &OpenPayout, earlier_count: u6
             @if session.console.directory.config.console.pays_by_file {
                 " The money counts as sent if a payout file has it, even one that your payment system has yet to execute."
             }
+            @if let Some(files) = &files { " " (capitalize(&files.description)) "." }
             @if payout.beneficiary.is_none() { " To pay it, a maker must first enter the customer's claim." }
         }
         @if session.officer.has_permission(Permission::ApproveTransfers) { form.card method="post" {
@@ -95,6 +118,7 @@ fn render_finding_form(session: &Session, payout: &OpenPayout, earlier_count: u6
                     }
                 }
             } }
+            @if let Some(files) = &files { (render_file_confirmation(files)) }
             @if earlier_count > 0 { label.choice {
                 input type="checkbox" name="earlier_settlement_count" value=(earlier_count);
                 span { "I have asked the other checkers, and no earlier settlement led to a payment" }
@@ -124,7 +148,8 @@ fn render_open_payout(
             dt { "Time" } dd { (format_time(payout.created_ms)) }
         }
         @if payout.state == PayoutState::Uncertain {
-            (render_finding_form(session, &payout, session.console.transfers.count_reported_settlements(reference)?))
+            @let earlier_count = session.console.transfers.count_reported_settlements(reference)?;
+            (render_finding_form(session, &payout, earlier_count, session.console.transfers.read_paying_files(reference)?))
         } @else {
             form method="post" {
                 (session.render_csrf_field())
@@ -146,7 +171,8 @@ async fn complete_payout(
 ) -> Result<Response> {
     let finding = fields.parse_all::<PayoutFinding, Vec<_>>("finding")?.pop();
     let earlier_settlement_count = fields.parse_all::<u8, Vec<_>>("earlier_settlement_count")?.pop();
-    let completion = PayoutCompletion { finding, earlier_settlement_count };
+    let completion =
+        PayoutCompletion { finding, earlier_settlement_count, unpaid_file: read_file_confirmation(&fields) };
     let payout = match session.console.transfers.complete_payout(&session.officer, reference, completion).await {
         Ok(payout) => payout,
         Err(error) => return render_open_payout(&session, reference, Some(&error)).map_err(|_| error),
@@ -157,7 +183,8 @@ async fn complete_payout(
             html! { p.notice.success role="status" { "Withdrawal " (reference) " is paid. Do not pay again." } };
         render_page(&session, "Payout settled", actions, notice)
     } else {
-        render_completion_page(&session, &payout.into(), actions)
+        let is_paid_by_file = payout.is_paid_by_file;
+        render_completion_page(&session, &payout.into(), is_paid_by_file, actions)
     };
     Ok(respond_with_form(page, None))
 }

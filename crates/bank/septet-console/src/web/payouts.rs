@@ -67,7 +67,7 @@ fn render_payouts(
         }
         h2 { "Recorded payouts" }
         (render_search(query, "Payment reference, beneficiary or amount", html! {}))
-        (render_paged_table(session, (query, &page), "No withdrawal has been paid out.", &headings, render_cells))
+        (render_paged_table(session, (query, &page), "No payout is recorded. “Unpaid withdrawals” lists what the bank owes.", &headings, render_cells))
     };
     let actions =
         html! { a.button href=(UNPAID_PATH) { "Unpaid withdrawals" } a.button href=(RETURNS_PATH) { "Returns" } };
@@ -114,5 +114,6 @@ async fn record_payout(Submission(session, fields): Submission) -> Result<Respon
             Err(error) => return render_payouts(&session, &PageQuery::default(), &fields, Some(&error)),
         };
     let actions = html! { a.button href="/payouts" { "Back to withdrawals" } };
-    Ok(render_completion_page(&session, &payout.into(), actions).into_response())
+    let is_paid_by_file = payout.is_paid_by_file;
+    Ok(render_completion_page(&session, &payout.into(), is_paid_by_file, actions).into_response())
 }

@@ -2,17 +2,19 @@
 
 use axum::{response::Response, routing::get};
 use maud::html;
+use septet_ledger::ReturnClaim;
 
 use super::{
     Routes,
     components::{abbreviate_id, format_money, render_badge, render_error, render_paged_table, render_search},
     form::{Fields, Submission, respond_with_form},
     layout::render_page,
+    open_payouts::{read_file_confirmation, render_file_confirmation},
     session::Session,
     transfers::{render_officers, render_request_page},
 };
 use crate::{
-    ConsoleError, Result,
+    ConsoleError, ErrorCode, Result,
     http::Query,
     model::{PageQuery, ReturnRecord, ReturnRequest},
     service::{Permission, transfers::UNPAID_CONFIRMATION_ADVICE},
@@ -46,6 +48,9 @@ fn render_returns(
         }
     };
     let headings = ["Time", "Withdrawal", ">Amount", "Account", "Officer", "Status"];
+    let claim = fields.parse_field::<ReturnClaim>("return_claim").ok();
+    let claim = claim.filter(|_| error.is_some_and(|error| error.code == ErrorCode::Conflict));
+    let files = claim.map(|claim| session.console.transfers.read_paying_files(claim.reference)).transpose()?.flatten();
     let content = html! {
         p.lead { "If a withdrawal cannot be paid out, a checker can return it to the account that made it." }
         (render_error(error))
@@ -60,6 +65,7 @@ fn render_returns(
                         input type="checkbox" name="confirm_unpaid"; "The money was not sent, or has come back"
                     } }
                 }
+                @if let Some(files) = &files { (render_file_confirmation(files)) }
                 button.primary { "Send to a checker" }
             }
         }
@@ -77,7 +83,8 @@ async fn show_returns(session: Session, Query(query): Query<PageQuery>) -> Resul
 async fn request_return(Submission(session, fields): Submission) -> Result<Response> {
     let result = async {
         let (claim, confirm_unpaid) = (fields.parse_field("return_claim")?, fields.is_checked("confirm_unpaid"));
-        session.console.transfers.request_return(&session.officer, &ReturnRequest { claim, confirm_unpaid }).await
+        let request = ReturnRequest { claim, confirm_unpaid, unpaid_file: read_file_confirmation(&fields) };
+        session.console.transfers.request_return(&session.officer, &request).await
     };
     match result.await {
         Ok(request) => Ok(render_request_page(&session, &request.describe_wait())),

@@ -63,12 +63,17 @@ pub(super) fn render_request_page(session: &Session, notice: &impl std::fmt::Dis
     render_page(session, "Sent to a checker", actions, content).into_response()
 }
 
-pub(super) fn render_completion_page(session: &Session, transfer: &Transfer, actions: Markup) -> Markup {
+pub(super) fn render_completion_page(
+    session: &Session,
+    transfer: &Transfer,
+    is_paid_by_file: bool,
+    actions: Markup,
+) -> Markup {
     let (title, notice) = match transfer.kind {
         TransferKind::Deposit => ("Deposit credited", "The ledger has credited the account."),
         TransferKind::DepositBatch => ("Deposits credited", "The ledger has credited every account of the batch."),
         TransferKind::Return => ("Withdrawal returned", "The ledger has credited the account. Do not pay it out."),
-        TransferKind::Payout if session.console.directory.config.console.pays_by_file => {
+        TransferKind::Payout if is_paid_by_file => {
             ("Payout recorded", "The next payout file pays the beneficiary. Do not pay it by hand.")
         }
         TransferKind::Payout => {
@@ -145,13 +150,18 @@ async fn show_rejection(session: Session, Path(request_number): Path<u64>) -> Re
 }
 
 async fn approve_transfer(Path(request_number): Path<u64>, Submission(session, _): Submission) -> Result<Markup> {
-    let TransferApproval { transfer, earlier_approval, .. } =
+    let TransferApproval { transfer, earlier_approval, is_paid_by_file } =
         session.console.transfers.approve_transfer(&session.officer, request_number).await?;
     if let Some(decision) = earlier_approval {
         let notice = format!("{decision}. The account is credited once, and this approval added nothing.");
         return Ok(render_decision_page(&session, &transfer, notice));
     }
-    Ok(render_completion_page(&session, &transfer, html! { a.button href=(LIST_PATH) { "Back to the requests" } }))
+    Ok(render_completion_page(
+        &session,
+        &transfer,
+        is_paid_by_file,
+        html! { a.button href=(LIST_PATH) { "Back to the requests" } },
+    ))
 }
 
 async fn reject_transfer(Path(request_number): Path<u64>, Submission(session, _): Submission) -> Result<Redirect> {

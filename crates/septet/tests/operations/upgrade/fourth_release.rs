@@ -88,6 +88,14 @@ fn check_books(data: &ReleaseData) {
     let get_message_id = |file: &str| file.split_once("<MsgId>").unwrap().1.split_once('<').unwrap().0.to_owned();
     assert_eq!(get_message_id(&actual), get_message_id(&expected));
     assert_eq!(["exported", "unexported"].map(|name| actual.contains(&get_reference(name))), [true, false]);
+    // The next file has the payout that waited for one, although its period starts later.
+    let time_ms = data.run(&format!("books positions {maker}"))["time_ms"].as_i64().unwrap();
+    let end = jiff::Timestamp::from_millisecond(time_ms).unwrap();
+    let period =
+        format!("--from {} --until {end} --debtor-account DE02120300000000202051", end - Duration::from_secs(1));
+    data.retry_until_success(&format!("books payout-file {period} --output next-payouts.xml {maker}"));
+    let next = data.read_text("next-payouts.xml");
+    assert_eq!(["exported", "unexported"].map(|name| next.contains(&get_reference(name))), [false, true]);
     for name in ["exported", "unexported"] {
         data.assert_fails(&format!("customer pay-out {} {maker}", get_reference(name)), "already_paid_out");
     }

@@ -22,7 +22,7 @@ use crate::{
         transfers::{get_noted_withdrawal, is_return_note},
     },
     storage::{RowExt as _, query_rows},
-    time::format_time_with_seconds,
+    time::{MAX_TIME_MS, format_time_with_seconds},
 };
 
 /// Each id of a query costs a certificate in its result.
@@ -42,7 +42,9 @@ impl Reconciler {
     pub(super) async fn reconcile_restarts(&self) -> Result<()> {
         let (committees, records) = (&self.directory.committees, &self.storage.records);
         // Fails until this process has started again, if the validator knows a later restart.
-        self.ledger.query_status().await?.verify(committees).map_err(to_ledger_error)?;
+        let status = self.ledger.query_status().await?;
+        status.verify(committees).map_err(to_ledger_error)?;
+        let entry_count = status.certified_checkpoint.checkpoint.entry_count;
         let sql = "SELECT restart_time_ms FROM console_state";
         let known_time_ms = records.read(|connection| Ok(connection.query_one(sql, (), |row| row.get(0))?))?;
         let restarts = committees.list_restarts_after(known_time_ms);
@@ -60,13 +62,17 @@ impl Reconciler {
         self.transfers.mark_uncertain_payouts()?;
         records.write(|connection| {
             self.discard_payouts(connection, &lost_withdrawals, first_sequence)?;
+            // Another database can anchor an overlapping period before the lost anchor is submitted again.
+            let sql = "UPDATE payout_files SET needs_anchor = TRUE, sequence = NULL WHERE sequence >= ?";
+            connection.execute(sql, [first_sequence])?;
+            // The lost blocks may have had another database's files, and the notes of payouts that only it has.
+            self.transfers.reopen_unexported_payouts(connection, MAX_TIME_MS)?;
+            connection
+                .execute("UPDATE console_state SET first_traceable_sequence = ? WHERE is_restored", [entry_count])?;
             operations.iter().try_for_each(|(&id, &sequence)| self.correct_operation(connection, id, sequence))?;
             orders.keys().try_for_each(|&order_id| self.reopen_order(connection, OrderId(order_id)))?;
             self.orders.reset_queued_orders(connection)?;
             discard_balances(connection, first_sequence)?;
-            // Another database can anchor an overlapping period before the lost anchor is submitted again.
-            let sql = "UPDATE payout_files SET needs_anchor = TRUE, sequence = NULL WHERE sequence >= ?";
-            connection.execute(sql, [first_sequence])?;
             // The console reads these again from the ledger.
             connection.execute("DELETE FROM blames WHERE sequence >= ?", [first_sequence])?;
             crate::service::books::discard_book_entries(connection, first_sequence)?;
@@ -128,7 +134,10 @@ impl Reconciler {
             let amount = self.genesis.currency.format_amount(row.parse_column::<Amount>("amount")?);
             let maker = row.get::<_, Option<String>>("maker")?.unwrap_or_else(|| UNKNOWN_TEXT.into());
             let (time, outcome) = (format_time_with_seconds(row.get("created_ms")?), row.get::<_, String>("outcome")?);
-            Ok(format!("{amount}, entered by {maker} at {time}, {outcome}"))
+            let file_end_ms: Option<u64> = row.get("paying_file_end_ms")?;
+            let file =
+                file_end_ms.map(|end_ms| format!(" by the file that ends at {}", format_time_with_seconds(end_ms)));
+            Ok(format!("{amount}, entered by {maker} at {time}, {outcome}{}", file.unwrap_or_default()))
         };
         let mut operation_ids =
             Vec::from_iter(withdrawals.iter().map(|&reference| self.transfers.derive_payout_id(reference).to_string()));
@@ -138,12 +147,18 @@ impl Reconciler {
             for sql in [
                 // The row stays in the list of payouts. No withdrawal has a negative sequence number.
                 "UPDATE payouts SET sequence = -payout_number WHERE reference = ? AND sequence >= 0
-                 RETURNING *, iif(is_returned, 'returned', 'paid out') AS outcome",
-                "DELETE FROM returns WHERE reference = ? RETURNING *, 'returned' AS outcome",
+                 RETURNING *, iif(is_returned OR file_note_count ISNULL, NULL, file_end_ms) AS paying_file_end_ms,
+                     CASE WHEN is_returned THEN 'returned'
+                          WHEN reference IN (SELECT reference FROM open_payouts) THEN 'possibly paid out'
+                          WHEN file_note_count ISNULL THEN 'paid out'
+                          WHEN file_end_ms IN (SELECT end_ms FROM payout_files WHERE is_released) THEN 'paid out'
+                          WHEN (SELECT is_restored FROM console_state) THEN 'possibly paid out'
+                          ELSE 'not paid out' END AS outcome",
+                "DELETE FROM returns WHERE reference = ? RETURNING *, 'returned' AS outcome, NULL AS paying_file_end_ms",
                 "DELETE FROM open_payouts WHERE reference = ?
-                 RETURNING *, iif(is_uncertain, 'possibly paid out', 'not paid out') AS outcome",
+                 RETURNING *, iif(is_uncertain, 'possibly paid out', 'not paid out') AS outcome, NULL AS paying_file_end_ms",
                 "DELETE FROM transfer_requests WHERE kind IN ('payout', 'return') AND reference = ?
-                 RETURNING *, 'not paid out' AS outcome",
+                 RETURNING *, 'not paid out' AS outcome, NULL AS paying_file_end_ms",
             ] {
                 for detail in query_rows(connection, sql, [&reference], describe_payout)? {
                     self.log_loss(connection, "lose_withdrawal", &reference, &detail)?;

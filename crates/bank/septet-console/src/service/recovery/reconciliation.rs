@@ -37,6 +37,8 @@ enum Finding {
     Deposit(septet_ledger::Deposit),
     Return(septet_ledger::PaymentReference, septet_ledger::Deposit),
     Payout(Box<Withdrawal>),
+    /// A note that another database has committed, and that opens no payout.
+    ForeignNote(BankAction),
     Anchor(Option<AnchorContent>),
 }
 
@@ -73,6 +75,7 @@ impl Reconciler {
             self.storage.import_previous_databases()?;
         }
         let start_ms = *start_ms.get_or_insert(block_time_ms);
+        self.transfers.mark_released_files()?;
         self.reconcile_restarts().await?;
         self.read_own_actions(true).await?;
         self.orders.read_revocations(true).await?;
@@ -135,7 +138,7 @@ impl Reconciler {
                             .contains(&sequence)
                 };
                 if let Some(anchor) = committed_actions.iter().rfind(|action| is_under_lost_key(action)) {
-                    self.transfers.reopen_unexported_payouts(connection, 0, anchor.entry.time_ms)?;
+                    self.transfers.reopen_unexported_payouts(connection, anchor.entry.time_ms)?;
                     self.revoke_all_credentials(connection)?;
                     self.transfers.reject_waiting_requests(connection)?;
                 }
@@ -175,7 +178,11 @@ impl Reconciler {
             BankAction::RecordPayout(sequence) => {
                 let is_recorded = self.storage.records.read(|connection| has_payout_record(connection, sequence))?;
                 let withdrawal = if is_recorded { None } else { self.transfers.find_withdrawal(sequence).await? };
-                withdrawal.map(Box::new).map_or(Finding::Known, Finding::Payout)
+                match withdrawal {
+                    Some(withdrawal) => Finding::Payout(Box::new(withdrawal)),
+                    None if is_lost => Finding::ForeignNote(BankAction::RecordPayout(sequence)),
+                    None => Finding::Known,
+                }
             }
             BankAction::AnchorAuditLog(anchor) => {
                 let content = self.audit_log.open_anchor(&anchor);
@@ -203,6 +210,7 @@ impl Reconciler {
         connection.prepare_cached(sql)?.execute((operation_id.to_string(), entry.sequence.0))?;
         match &action.finding {
             Finding::Known | Finding::Anchor(_) | Finding::Payout(_) => Ok(()),
+            Finding::ForeignNote(note) => self.transfers.apply_foreign_note(connection, note),
             Finding::Registration(account_id, identity) => self.customers.insert_recovered_account(
                 connection,
                 *account_id,

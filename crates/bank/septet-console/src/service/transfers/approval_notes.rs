@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Marks the number of an approval note, whose lower bits are a keyed hash. No entry or payout note has this bit.
-const APPROVAL_FLAG: u64 = 1 << 60;
+pub(super) const APPROVAL_FLAG: u64 = 1 << 60;
 
 /// Returns the number and the reference of the approved request that the deposit with `operation_id` executes.
 fn find_approved_request(connection: &Connection, operation_id: Digest) -> Result<Option<(u64, String)>> {

@@ -4,6 +4,7 @@ mod approval_notes;
 mod deposit_batches;
 mod deposit_references;
 mod deposits;
+mod file_confirmations;
 mod file_periods;
 mod open_payouts;
 mod payout_notes;
@@ -21,7 +22,8 @@ use septet_ledger::Genesis;
 
 pub(crate) use self::{
     deposit_references::CONFIRMATION_ADVICE,
-    file_periods::{AnchoredPeriod, FILE_PAYOUT_CONDITION},
+    file_confirmations::PayingFiles,
+    file_periods::{AnchoredPeriod, format_period},
     open_payouts::{Withdrawal, has_payout_record},
     payout_notes::{get_noted_withdrawal, is_return_note},
     rejections::encode_rejection,

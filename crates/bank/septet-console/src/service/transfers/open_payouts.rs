@@ -8,12 +8,14 @@ use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{Amount, Digest};
-use septet_ledger::{BankAction, Beneficiary, LedgerEntry, PaymentReference, Sequence, view::GetWalletOperation};
+use septet_ledger::{
+    BankAction, Beneficiary, LedgerEntry, PaymentReference, Sequence, WithdrawalClaim, view::GetWalletOperation,
+};
 
 use super::{
-    Transfers,
+    PayingFiles, Transfers,
     payout_notes::create_settlement_note,
-    payouts::{check_unpaid, read_payout},
+    payouts::{check_unpaid, format_beneficiary, read_payout},
     request_states::{DecisionSource, decide_request, find_waiting_request},
 };
 use crate::{
@@ -29,7 +31,9 @@ use crate::{
 };
 
 const OPEN_PAYOUTS: &str = "(SELECT open_payouts.*, operations.sequence IS NOT NULL AS is_committed,
-                                    reference AS search_text
+                                    reference AS search_text,
+                                    (SELECT claim FROM withdrawals
+                                     WHERE sequence = open_payouts.sequence AND reference = open_payouts.reference) AS claim
                              FROM open_payouts JOIN operations USING (operation_id))";
 
 /// Logs that a checker was told of an earlier settlement, whose index is the entry's detail.
@@ -44,10 +48,11 @@ pub(crate) struct Withdrawal {
 }
 
 fn read_open_payout(row: &Row<'_>) -> rusqlite::Result<OpenPayout> {
+    let claim: Option<WithdrawalClaim> = row.parse_optional("claim")?;
     Ok(OpenPayout {
         reference: row.parse_column("reference")?,
         amount: row.parse_column("amount")?,
-        beneficiary: row.get("beneficiary")?,
+        beneficiary: row.get::<_, Option<String>>("beneficiary")?.or_else(|| claim.as_ref().map(format_beneficiary)),
         maker: row.get("maker")?,
         checker: row.get("checker")?,
         created_ms: row.get("created_ms")?,
@@ -77,6 +82,12 @@ pub(crate) fn has_payout_record(connection: &Connection, sequence: Sequence) -> 
     let sql = "SELECT 1 FROM payouts WHERE sequence = ?1 UNION ALL SELECT 1 FROM open_payouts WHERE sequence = ?1
                UNION ALL SELECT 1 FROM returns WHERE sequence = ?1 AND is_effective";
     Ok(connection.prepare_cached(sql)?.exists([sequence.0])?)
+}
+
+/// Returns whether a restore and a restart of the ledger may together have lost every trace of a payout of `reference`.
+pub(super) fn is_untraceable(connection: &Connection, reference: PaymentReference) -> Result<bool> {
+    let sql = "SELECT first_traceable_sequence FROM console_state";
+    Ok(reference.sequence.0 < connection.query_one(sql, (), |row| row.get(0))?)
 }
 
 pub(super) fn to_uncertainty_error(payout: &OpenPayout) -> ConsoleError {
@@ -327,7 +338,10 @@ impl Transfers {
         let records = &self.storage.records;
         self.operations.commit_operation(self.derive_payout_id(reference)).await?;
         self.operations.read_current_actions().await?;
-        self.check_no_effective_return(reference).await?;
+        // A console discards its return if a file precedes the return's note, and that file may have paid.
+        if completion.finding != Some(PayoutFinding::Sent) || self.read_paying_files(reference)?.is_none() {
+            self.check_no_effective_return(reference).await?;
+        }
         let is_uncertain = || -> Result<bool> {
             Ok(records.read(|connection| load_open_payout(connection, reference))?.state == PayoutState::Uncertain)
         };
@@ -342,10 +356,16 @@ impl Transfers {
                 return Err(create_needless_finding_error(reference));
             }
             check_beneficiary(&records.read(|connection| load_open_payout(connection, reference))?)?;
+            let check_files = |connection: &Connection| {
+                self.check_unpaid_file(connection, reference, completion.unpaid_file.as_deref())
+            };
+            records.read(check_files)?;
             let earlier_count = completion.earlier_settlement_count.unwrap_or(0).into();
             let settlement_count = self.commit_settlement(officer, reference, earlier_count).await? + 1;
             self.check_no_effective_return(reference).await?;
             self.audit_log.commit_anchor().await?;
+            self.operations.read_committed_actions().await?;
+            records.read(check_files)?;
             return Ok(1 + settlement_count);
         }
         Ok(1)
@@ -378,6 +398,19 @@ impl Transfers {
             };
             if finding != Some(PayoutFinding::Sent) {
                 check_beneficiary(&payout)?;
+            }
+            if finding == Some(PayoutFinding::NotSent) {
+                if let Some(PayingFiles { message_id, .. }) = self.find_paying_files(connection, reference)? {
+                    self.audit_log.log_officer_action(
+                        connection,
+                        officer,
+                        "confirm_unpaid_file",
+                        reference,
+                        message_id,
+                    )?;
+                }
+                connection
+                    .execute("UPDATE payouts SET file_end_ms = NULL WHERE sequence = ?", [reference.sequence.0])?;
             }
             let sql = "DELETE FROM open_payouts WHERE sequence = ? RETURNING request_number";
             let request_number: Option<u64> = connection.query_one(sql, [reference.sequence.0], |row| row.get(0))?;

@@ -8,7 +8,7 @@
 use rusqlite::Connection;
 use septet_ledger::{BankAction, LedgerEntry, PaymentReference, Sequence};
 
-use super::Transfers;
+use super::{Transfers, approval_notes::APPROVAL_FLAG};
 use crate::Result;
 
 /// These bits mark the sequence numbers of later notes. No entry has such a number, and each fits an SQLite integer.
@@ -33,11 +33,15 @@ pub(super) fn create_return_note(reference: PaymentReference, payout_note_count:
 /// Returns the withdrawal that `action` is a note of.
 pub(crate) fn get_noted_withdrawal(action: &BankAction) -> Option<Sequence> {
     let BankAction::RecordPayout(Sequence(number)) = action else { return None };
-    Some(Sequence(number % (1 << INDEX_SHIFT)))
+    (number & APPROVAL_FLAG == 0).then_some(Sequence(number % (1 << INDEX_SHIFT)))
 }
 
 pub(crate) fn is_return_note(action: &BankAction) -> bool {
     matches!(action, BankAction::RecordPayout(Sequence(number)) if number & RETURN_FLAG != 0)
+}
+
+pub(super) fn is_settlement_note(action: &BankAction) -> bool {
+    matches!(action, BankAction::RecordPayout(Sequence(number)) if number & SETTLEMENT_FLAG != 0)
 }
 
 impl Transfers {

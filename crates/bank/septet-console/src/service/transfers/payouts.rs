@@ -7,7 +7,7 @@ use septet_ledger::{BankAction, Beneficiary, PaymentReference, WithdrawalClaim};
 
 use super::{
     Transfers,
-    open_payouts::{Withdrawal, find_open_payout, has_payout_record, to_uncertainty_error},
+    open_payouts::{Withdrawal, find_open_payout, has_payout_record, is_untraceable, to_uncertainty_error},
     requests::Authorization,
     returns::check_no_return,
 };
@@ -18,7 +18,7 @@ use crate::{
     model::{Page, PageQuery, Payout, PayoutState, Transfer, TransferKind, UNKNOWN_TEXT},
     service::{Officer, Permission, audit::count_audit_gaps, is_control_character},
     storage::{IndexedTable, RowExt as _},
-    time::{format_time_with_seconds, get_time_ms},
+    time::{format_time_with_seconds, get_block_time_ms},
 };
 
 const PAYOUTS: IndexedTable = IndexedTable {
@@ -58,12 +58,19 @@ fn parse_beneficiary(text: &str) -> Result<String> {
     Ok(beneficiary.get_canonical_form().to_owned())
 }
 
+/// Returns the beneficiary of `claim` for an officer. It can be an invalid one, which an earlier release may have paid.
+pub(super) fn format_beneficiary(claim: &WithdrawalClaim) -> String {
+    parse_beneficiary(&claim.beneficiary)
+        .unwrap_or_else(|_| claim.beneficiary.replace(is_control_character, "\u{fffd}"))
+}
+
 struct CompletedPayout {
     payout: Payout,
     /// The officer who was told to pay. Releases up to 0.2.0 stored neither this nor `gap_count`.
     payer: Option<String>,
     /// The result of [`count_audit_gaps`] at the completion.
     gap_count: Option<u64>,
+    file_end_ms: Option<u64>,
 }
 
 /// Returns the payout of `reference`, unless it is open or reopened.
@@ -71,7 +78,12 @@ fn find_payout(connection: &Connection, reference: PaymentReference) -> Result<O
     let sql =
         "SELECT * FROM payouts WHERE sequence = ?1 AND NOT EXISTS (SELECT 1 FROM open_payouts WHERE sequence = ?1)";
     let read_row = |row: &Row<'_>| {
-        Ok(CompletedPayout { payout: read_payout(row)?, payer: row.get("payer")?, gap_count: row.get("gap_count")? })
+        Ok(CompletedPayout {
+            payout: read_payout(row)?,
+            payer: row.get("payer")?,
+            gap_count: row.get("gap_count")?,
+            file_end_ms: row.get("file_end_ms")?,
+        })
     };
     Ok(connection.query_one(sql, [reference.sequence.0.to_string()], read_row).optional()?)
 }
@@ -79,14 +91,20 @@ fn find_payout(connection: &Connection, reference: PaymentReference) -> Result<O
 /// Fails if the withdrawal `reference` is paid out, or is to be returned.
 pub(super) fn check_unpaid(connection: &Connection, reference: PaymentReference) -> Result<()> {
     check_no_return(connection, reference)?;
-    let Some(CompletedPayout { payout, payer, .. }) = find_payout(connection, reference)? else { return Ok(()) };
+    let Some(CompletedPayout { payout, payer, file_end_ms, .. }) = find_payout(connection, reference)? else {
+        return Ok(());
+    };
     let time = format_time_with_seconds(payout.created_ms);
     Err(ErrorCode::AlreadyPaidOut.with_message(match payer.as_deref() {
         Some(UNKNOWN_TEXT) => {
             format!("withdrawal {reference} was already paid out at {time}, as a checker has confirmed")
         }
         Some(payer) if payout.is_paid_by_file => {
-            format!("{payer} recorded the payout of withdrawal {reference} at {time}, and the payout file of that time pays it")
+            let file = match file_end_ms {
+                Some(end_ms) => format!("the payout file that ends at {}", format_time_with_seconds(end_ms)),
+                None => "the next payout file".into(),
+            };
+            format!("{payer} recorded the payout of withdrawal {reference} at {time}, and {file} pays it")
         }
         Some(payer) => format!("withdrawal {reference} was already paid out by {payer} at {time}"),
         None => format!(
@@ -117,7 +135,7 @@ impl Transfers {
         let Err(mut error @ ConsoleError { code: ErrorCode::AlreadyPaidOut, .. }) = result else { return result };
         self.audit_log.log_export(officer, "refuse_second_payout", reference, "")?;
         let payout = self.storage.records.read(|connection| find_payout(connection, reference))?;
-        if let Some(CompletedPayout { payout, payer: Some(payer), gap_count }) = payout
+        if let Some(CompletedPayout { payout, payer: Some(payer), gap_count, .. }) = payout
             && payer == officer.username
             && !payout.is_paid_by_file
         {
@@ -181,9 +199,7 @@ impl Transfers {
             "the claim's beneficiary is not the one that withdrawal {reference} commits to"
         );
         self.check_no_effective_return(reference).await?;
-        // The settlement of an uncertain payout shows even an invalid beneficiary, which an earlier release may have paid.
-        let payee = parse_beneficiary(&claim.beneficiary)
-            .unwrap_or_else(|_| claim.beneficiary.replace(is_control_character, "\u{fffd}"));
+        let payee = format_beneficiary(claim);
         let verdict = self.storage.records.write(|connection| {
             let sql = "UPDATE open_payouts SET beneficiary = ? WHERE sequence = ? AND beneficiary IS NULL";
             if connection.execute(sql, (&payee, reference.sequence.0))? > 0 {
@@ -223,8 +239,9 @@ impl Transfers {
             let (maker, checker) = authorization.get_usernames();
             connection.execute(
                 "INSERT INTO open_payouts
-                     (sequence, reference, amount, beneficiary, maker, checker, request_number, created_ms, operation_id)
-                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?)",
+                     (sequence, reference, amount, beneficiary, maker, checker, request_number, created_ms, operation_id,
+                      is_uncertain)
+                 VALUES (?, ?, ?, ?, ?, ?, ?, ?, ?, ?)",
                 (
                     reference.sequence.0,
                     &transfer.reference,
@@ -233,8 +250,10 @@ impl Transfers {
                     maker,
                     checker,
                     authorization.get_request_number(),
-                    get_time_ms(),
+                    // By a fast clock, the payout would seem to follow the files that can have it.
+                    get_block_time_ms(),
                     operation_id.to_string(),
+                    is_untraceable(connection, reference)?,
                 ),
             )?;
             self.complete_transfer(connection, authorization, transfer).map(Ok)

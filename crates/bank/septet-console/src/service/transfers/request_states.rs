@@ -54,6 +54,7 @@ pub(super) fn read_request(row: &Row<'_>) -> rusqlite::Result<TransferRequest> {
         created_ms: row.get("created_ms")?,
         payout_note_count: row.get("payout_note_count")?,
         earlier_rejection: None,
+        warnings: Vec::new(),
     })
 }
 

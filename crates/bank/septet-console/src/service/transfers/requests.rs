@@ -82,7 +82,7 @@ impl Transfers {
                 "the reference {reference:?} belongs to request {}, which has another account, amount or spelling",
                 request.request_number
             );
-            return Ok(Err(to_approval_error(&self.add_earlier_rejection(connection, request)?)));
+            return Ok(Err(to_approval_error(&self.add_warnings(connection, request)?)));
         }
         // No maker overrules a rejection alone.
         let earlier_rejection = self.find_rejection(connection, transfer)?;
@@ -94,19 +94,35 @@ impl Transfers {
         Ok(Err(to_approval_error(&TransferRequest { earlier_rejection, ..request })))
     }
 
-    pub(super) fn add_earlier_rejection(
-        &self,
-        connection: &Connection,
-        request: TransferRequest,
-    ) -> Result<TransferRequest> {
-        Ok(TransferRequest { earlier_rejection: self.find_rejection(connection, &request.transfer)?, ..request })
+    pub(super) fn add_warnings(&self, connection: &Connection, request: TransferRequest) -> Result<TransferRequest> {
+        let mut warnings = Vec::new();
+        if request.transfer.kind == TransferKind::Return
+            && let Some(files) = self.find_paying_files(connection, parse_payout_reference(&request.transfer)?)?
+        {
+            warnings.push(format!(
+                "{}; approve only if that payment will never execute, or has come back",
+                files.description
+            ));
+        }
+        let sql = "SELECT 1 FROM officers WHERE username = ? AND status = 'disabled'";
+        if connection.prepare_cached(sql)?.exists([&request.maker])? {
+            warnings.push(format!(
+                "its maker {} is disabled; approve only if the bank's own books confirm it",
+                request.maker
+            ));
+        }
+        Ok(TransferRequest {
+            earlier_rejection: self.find_rejection(connection, &request.transfer)?,
+            warnings,
+            ..request
+        })
     }
 
     /// Explains why a maker cannot make `transfer` alone, if the cause is a waiting or a rejected request.
     pub fn describe_earlier_request(&self, transfer: &Transfer) -> Result<Option<String>> {
         self.storage.records.read(|connection| {
             Ok(match find_waiting_request(connection, transfer.kind, &transfer.reference)? {
-                Some(request) => Some(self.add_earlier_rejection(connection, request)?.describe_wait()),
+                Some(request) => Some(self.add_warnings(connection, request)?.describe_wait()),
                 None => self
                     .find_rejection(connection, transfer)?
                     .map(|rejection| format!("{rejection}, so this {} needs a checker's approval", transfer.kind)),
@@ -199,7 +215,7 @@ impl Transfers {
         search.add_words(&query.search)?;
         self.storage.records.read(|connection| {
             let Page { items, total_count } = search.read_page(connection, "request_number", query, read_request)?;
-            let items = items.into_iter().map(|request| self.add_earlier_rejection(connection, request));
+            let items = items.into_iter().map(|request| self.add_warnings(connection, request));
             Ok(Page { items: items.collect::<Result<_>>()?, total_count })
         })
     }

@@ -10,8 +10,8 @@ use septet_crypto::{AccountId, Digest};
 use septet_ledger::{BankAction, Deposit, PaymentReference, ReturnClaim, view::FindAccounts};
 
 use super::{
-    Transfers,
-    open_payouts::has_payout_record,
+    PayingFiles, Transfers,
+    open_payouts::{has_payout_record, is_untraceable},
     payout_notes::create_return_note,
     payouts::parse_payout_reference,
     request_states::{DecisionSource, decide_request, find_waiting_request, insert_request, overrule_approval},
@@ -130,8 +130,26 @@ impl Transfers {
         };
         let stored_request = self.storage.records.write(|connection| {
             check_no_stored_return(connection, reference)?;
+            // A maker who repeats a request need not repeat a confirmation that still holds.
+            let is_waiting = find_waiting_request(connection, TransferKind::Return, &transfer.reference)?.is_some();
+            if !is_waiting || self.check_return_confirmation(connection, reference).is_err() {
+                self.check_unpaid_file(connection, reference, request.unpaid_file.as_deref())?;
+                connection
+                    .execute("DELETE FROM unpaid_file_confirmations WHERE reference = ?", [&transfer.reference])?;
+                if let Some(PayingFiles { message_id, .. }) = self.find_paying_files(connection, reference)? {
+                    let sql = "INSERT INTO unpaid_file_confirmations VALUES (?, ?)";
+                    connection.execute(sql, (&transfer.reference, &message_id))?;
+                    self.audit_log.log_officer_action(
+                        connection,
+                        officer,
+                        "confirm_unpaid_file",
+                        reference,
+                        message_id,
+                    )?;
+                }
+            }
             if let Some(waiting) = find_waiting_request(connection, TransferKind::Return, &transfer.reference)? {
-                return self.add_earlier_rejection(connection, waiting);
+                return self.add_warnings(connection, waiting);
             }
             if let Some(waiting) = find_waiting_request(connection, TransferKind::Payout, &transfer.reference)? {
                 return Err(ErrorCode::Conflict.with_message(format_args!(
@@ -141,7 +159,7 @@ impl Transfers {
             }
             match notes.last() {
                 Some(note) => require!(
-                    request.confirm_unpaid,
+                    request.confirm_unpaid || self.find_paying_files(connection, reference)?.is_some(),
                     Conflict,
                     "a payout of withdrawal {reference} was recorded at {}; {UNPAID_CONFIRMATION_ADVICE}",
                     format_time_with_seconds(note.time_ms)
@@ -152,9 +170,15 @@ impl Transfers {
                     "the payout of withdrawal {reference} is stored, and the ledger has not noted it yet"
                 ),
             }
+            require!(
+                request.confirm_unpaid || !notes.is_empty() || !is_untraceable(connection, reference)?,
+                Conflict,
+                "a restore and a restart of the ledger may have lost a payout of withdrawal {reference}; \
+                 {UNPAID_CONFIRMATION_ADVICE}"
+            );
             let stored_request = insert_request(connection, &officer.username, &transfer, notes.len() as u64)?;
             self.log_transfer(connection, officer, "request", &transfer)?;
-            self.add_earlier_rejection(connection, stored_request)
+            self.add_warnings(connection, stored_request)
         })?;
         self.audit_log.anchor_log().await.map(|_| stored_request)
     }
@@ -167,6 +191,7 @@ impl Transfers {
         let deposit =
             Deposit { deposit_id: ReturnClaim::derive_deposit_id(reference), account_id, amount: transfer.amount };
         if self.storage.records.read(|connection| Ok(check_no_stored_return(connection, reference).is_ok()))? {
+            self.storage.records.read(|connection| self.check_return_confirmation(connection, reference))?;
             self.check_issuance(transfer.amount).await?;
         }
         let operation_id = self.storage.records.write(|connection| {
@@ -187,12 +212,16 @@ impl Transfers {
             Ok(operation_id)
         })?;
         let result = self.operations.commit_operation(operation_id).await;
-        result.map_err(|error| if error == create_discard_error() { create_superseded_error(reference) } else { error })
+        if result == Err(create_discard_error()) {
+            self.storage.records.read(|connection| self.check_return_confirmation(connection, reference))?;
+            return Err(create_superseded_error(reference));
+        }
+        result
     }
 
     /// Commits the note of the stored return of `reference`, whose deposit may be submitted only if this succeeds.
     ///
-    /// Fails with [`create_discard_error`] if it removes the return, because a payout or a rejection precedes the note,
+    /// Fails with [`create_discard_error`] if it removes the return, because a payout, a file or a rejection precedes the note,
     /// or because the ledger has lost the withdrawal.
     pub async fn confirm_stored_return(&self, reference: PaymentReference, operation_id: Digest) -> Result<()> {
         let (records, text) = (&self.storage.records, reference.to_string());
@@ -203,9 +232,17 @@ impl Transfers {
         self.operations.read_current_actions().await?;
         let find_rejection =
             |connection: &Connection| self.find_overruling_rejection(connection, TransferKind::Return, &text);
+        let is_in_unconfirmed_file = |connection: &Connection| {
+            let is_effective =
+                connection.prepare("SELECT 1 FROM returns WHERE reference = ? AND is_effective")?.exists([&text])?;
+            match self.check_return_confirmation(connection, reference) {
+                Err(error) if error.code == ErrorCode::AlreadyPaidOut => Ok(!is_effective),
+                result => result.map(|()| false),
+            }
+        };
         let mut effective_entry = None;
         if self.find_withdrawal(reference.sequence).await?.is_some_and(|found| found.reference == reference) {
-            if records.read(find_rejection)?.is_none() {
+            if records.read(find_rejection)?.is_none() && !records.read(is_in_unconfirmed_file)? {
                 records.write(|connection| self.operations.insert_operation(connection, note.clone()))?;
                 self.ledger
                     .workers
@@ -220,6 +257,7 @@ impl Transfers {
             let rejection = find_rejection(connection)?;
             if let Some(entry) = effective_entry
                 && rejection.as_ref().is_none_or(|rejection| rejection.time_ms >= Some(entry.time_ms))
+                && !is_in_unconfirmed_file(connection)?
             {
                 return close_payout_of_return(connection, reference, entry.time_ms).map(Ok);
             }
@@ -227,6 +265,10 @@ impl Transfers {
                 connection.execute("DELETE FROM operations WHERE operation_id = ?", [operation_id.to_string()])?;
                 rejection.map(|rejection| overrule_approval(connection, &rejection)).transpose()?;
                 self.audit_log.get_audit_writer().log_console_action(connection, "discard_return", reference, "")?;
+            } else if connection.prepare("SELECT 1 FROM returns WHERE reference = ?")?.exists([&text])? {
+                // A restart has lost this return, and the payout notes before it, which other jobs submit again.
+                let cause = format!("the ledger has not noted the earlier payouts of withdrawal {reference} again yet");
+                return Ok(Err(ErrorCode::Unavailable.with_message(cause)));
             }
             Ok(Err(create_discard_error()))
         })?
