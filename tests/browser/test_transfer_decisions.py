@@ -1,7 +1,10 @@
 """Rejections, repeated approvals, settlements after a restore, and returns."""
 
+import json
+from pathlib import Path
 from typing import Any
 
+import pytest
 from playwright.sync_api import Page, expect
 
 from network import Network
@@ -54,6 +57,15 @@ def reject_request(consoles: Consoles, reference: str) -> Page:
 
 def approve_request(checker: Page, reference: str) -> None:
     checker.get_by_role("listitem").filter(has_text=reference).get_by_role("button", name="Approve").click()
+
+
+def request_batch(network: Network, path: Path, account_id: str, amounts: dict[str, int]) -> None:
+    deposits = [{"reference": text, "account_id": account_id, "amount": amount} for text, amount in amounts.items()]
+    path.write_text(json.dumps({"deposits": deposits}))
+    with pytest.raises(RuntimeError, match="checker_approval_required"):
+        network.run_command(
+            "customer", "deposit-batch", path, "--credentials", network.get_credentials_path(BANK, "maker")
+        )
 
 
 def test_rejected_payout_needs_checker(consoles: Consoles, network: Network) -> None:
@@ -112,6 +124,9 @@ def test_settled_payout_names_no_later_maker(consoles: Consoles, network: Networ
     execute_script(network, script, BANK)
     enter_claim(page, withdrawal)
     expect_text(page, "The ledger shows a payout")
+    execute_script(network, "UPDATE open_payouts SET beneficiary = NULL", BANK)
+    page.goto("/payouts/open")
+    expect(page.get_by_role("row", name=withdrawal["reference"])).to_contain_text(IBAN)
     checker = consoles.open_page(BANK, "checker", f"/payouts/open/{withdrawal['reference']}")
     checker.get_by_label("The money was sent").check()
     click_button(checker, "Settle payout")
@@ -147,3 +162,41 @@ def test_return_of_undelivered_payout(consoles: Consoles, network: Network) -> N
     expect(page.get_by_role("row", name=withdrawal["reference"])).to_contain_text("Returned")
     click_link(page, "Returns")
     check_page(page, "returns", "Approved by checker-1")
+
+
+def test_overlapping_batches(consoles: Consoles, network: Network, tmp_path: Path) -> None:
+    account_id, path = open_account(consoles.open_page(BANK, "maker", "/"), network, 86), tmp_path / "batch.json"
+    request_batch(network, path, account_id, {"T-1": 500_000, "T-2": 700_000})
+    checker = reject_request(consoles, "2 deposits")
+    request_batch(network, path, account_id, {"T-2": 700_000, "T-1": 500_000})
+    request_batch(network, path, account_id, {"T-1": 500_000, "T-2": 700_000, "T-3": 500})
+    checker.reload()
+    equal, larger = (checker.get_by_role("listitem").filter(has_text=f"{count} deposits") for count in (2, 3))
+    expect(equal).to_contain_text("with the same reference")
+    expect(larger).to_contain_text("with 2 of the references of this batch")
+
+    click_link(checker, "3 deposits")
+    check_page(checker, "deposit-batch-summary", "12,005.00")
+    expect_text(checker, "Waits for a checker")
+    checker.goto(f"{checker.url}?search=t3")
+    expect(checker.get_by_role("row", name="T-3")).to_be_visible()
+    click_link(checker, "Back to the requests")
+    approve_request(checker, "2 deposits")
+    click_link(checker, "Back to the requests")
+    approve_request(checker, "3 deposits")
+    check_page(checker, "deposit-batch-credited-in-part", "this approval added 5.00")
+    auditor = consoles.open_page(BANK, "auditor", "/audit-log")
+    expect_text(auditor, "5.00 EUR in 1 deposit")
+
+
+def test_request_of_disabled_maker(consoles: Consoles, network: Network) -> None:
+    page = consoles.open_page(BANK, "maker", "/")
+    enter_deposit(page, open_account(page, network, 87), "20000", "Of a former maker")
+    expect_text(page, "stored as request")
+    script = "UPDATE officers SET status = '{}' WHERE username = 'maker-1'"
+    execute_script(network, script.format("disabled"), BANK)
+    try:
+        expect_text(consoles.open_page(BANK, "checker", "/transfer-requests"), "Its maker maker-1 is disabled")
+    finally:
+        execute_script(network, script.format("active"), BANK)
+    reject_request(consoles, "Of a former maker")

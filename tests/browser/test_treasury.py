@@ -41,7 +41,8 @@ def create_service_account(consoles: Consoles, directory: Path) -> Path:
     check_page(auditor, "service-account", "register_customers make_deposits make_payouts")
     fill_form(auditor, {"Fingerprint": token["fingerprint"]})
     click_button(auditor, "Confirm account")
-    expect_text(auditor, "Last sign-in")
+    expect_text(auditor, "Uses a token")
+    expect_text(auditor, "septet service-account add")
     return path
 
 

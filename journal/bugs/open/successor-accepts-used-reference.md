@@ -15,5 +15,11 @@ reference cannot be told from one on which it has not: that is what keeps the re
 about every deposit, or accept some used references. A key that five banks hold in shares would help only with an honest predecessor, and not with existing ids.
 For release 0.1.0 the key is known, but a reference has unboundedly many spellings.
 
+**A value date does not close it.** Only money that arrived before the takeover can repeat, so the console could ask for each deposit's date. But the officer who enters a used reference is the one who states that date, and every
+program would need a new field. It would be a second confirmation, and no comparison.
+
+**Two remainders of 0.2.0 have the same cause.** A bit of `hashing.key` that changed before it had a checksum hides the earlier references like a lost key, once their records are lost too. And a pending deposit of 0.2.0 is discarded, and logged as `discard_deposit`, if the ledger has a deposit that
+only differs in separators and whose record is lost: the ledger does not show whether 0.2.0 had compared the two, and crediting both could pay twice.
+
 **Tests.** `asks_for_a_confirmation_after_a_recent_deposit_whose_reference_is_lost` and `takes_over_deposits_and_payouts_of_former_operator`. Expected to fail:
 `known_issue_refuses_a_reference_of_the_former_operator_for_another_account` and `known_issue_refuses_a_lost_reference_in_another_spelling_for_another_account`.

@@ -14,6 +14,13 @@ use std::{
 
 /// The customary value of a mandatory field that the sender does not know.
 const NOT_PROVIDED: &str = "NOTPROVIDED";
+/// The IBAN prefixes of the European Economic Area, and of the other countries that have been in SEPA since 2019.
+const SEPA_COUNTRIES: &str =
+    "AD AT BE BG CH CY CZ DE DK EE ES FI FR GB GI GR HR HU IE IS IT LI LT LU LV MC MT NL NO PL PT RO SE SI SK SM VA";
+/// SEPA's limit for a credit transfer, in cents.
+const MAX_SEPA_AMOUNT: Amount = Amount(99_999_999_999);
+/// SEPA's limit for a name.
+const MAX_NAME_CHARACTERS: usize = 70;
 
 /// The bank's own account from which it pays, written like a [`Beneficiary`].
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -87,35 +94,57 @@ impl PayoutFile {
         self.instructions.iter().map(|instruction| u128::from(instruction.amount)).sum()
     }
 
-    /// Writes the message.
+    /// Returns whether the SEPA credit transfer scheme allows `instruction`.
+    fn is_sepa_transfer(&self, instruction: &PayoutInstruction) -> bool {
+        let is_sepa_account = |account: &Beneficiary| {
+            account.get_bic_and_account().is_none()
+                && SEPA_COUNTRIES.split(' ').any(|country| account.get_canonical_form().starts_with(country))
+        };
+        self.currency.code == "EUR"
+            && self.currency.decimals == 2
+            && instruction.amount <= MAX_SEPA_AMOUNT
+            && is_sepa_account(&self.debtor_account.0)
+            && is_sepa_account(&instruction.beneficiary)
+    }
+
+    /// Writes the message. SEPA payments have their own `PmtInf`, so that no other payment gets them refused.
     pub fn write_pain001(&self, output: impl Write) -> io::Result<()> {
         let id = self.compute_id();
-        let write_totals = |message: &mut MessageWriter<'_, _>| {
-            message.write_text("NbOfTxs", &self.instructions.len().to_string())?;
-            message.write_sum("CtrlSum", self.compute_total())
+        let bank_name = String::from_iter(self.bank_name.chars().take(MAX_NAME_CHARACTERS));
+        let write_totals = |message: &mut MessageWriter<'_, _>, instructions: &[&PayoutInstruction]| {
+            message.write_text("NbOfTxs", &instructions.len().to_string())?;
+            message.write_sum("CtrlSum", instructions.iter().map(|instruction| u128::from(instruction.amount)).sum())
         };
-        let write_payments = |message: &mut MessageWriter<'_, _>| {
-            message.write_text("PmtInfId", &id)?;
-            message.write_text("PmtMtd", "TRF")?;
-            write_totals(message)?;
-            message.write_text("ReqdExctnDt/Dt", &Day::from_time_ms(self.end_ms).to_string())?;
-            message.write_text("Dbtr/Nm", &self.bank_name)?;
-            write_account(message, "DbtrAcct", &self.debtor_account.0)?;
-            match self.debtor_account.0.get_bic_and_account() {
-                Some((bic, _)) => message.write_text("DbtrAgt/FinInstnId/BICFI", bic)?,
-                None => message.write_text("DbtrAgt/FinInstnId/Othr/Id", NOT_PROVIDED)?,
-            }
-            self.instructions.iter().try_for_each(|instruction| write_instruction(message, instruction))
-        };
+        let write_payments =
+            |message: &mut MessageWriter<'_, _>, instructions: &[&PayoutInstruction], is_sepa: bool| {
+                message.write_text("PmtInfId", &if is_sepa { id.replacen("SEPTET", "SEPA", 1) } else { id.clone() })?;
+                message.write_text("PmtMtd", "TRF")?;
+                write_totals(message, instructions)?;
+                if is_sepa {
+                    message.write_text("PmtTpInf/SvcLvl/Cd", "SEPA")?;
+                }
+                message.write_text("ReqdExctnDt/Dt", &Day::from_time_ms(self.end_ms).to_string())?;
+                message.write_text("Dbtr/Nm", &bank_name)?;
+                write_account(message, "DbtrAcct", &self.debtor_account.0)?;
+                match self.debtor_account.0.get_bic_and_account() {
+                    Some((bic, _)) => message.write_text("DbtrAgt/FinInstnId/BICFI", bic)?,
+                    None => message.write_text("DbtrAgt/FinInstnId/Othr/Id", NOT_PROVIDED)?,
+                }
+                instructions.iter().try_for_each(|instruction| write_instruction(message, instruction))
+            };
+        let (sepa, other): (Vec<_>, Vec<_>) = self.instructions.iter().partition(|item| self.is_sepa_transfer(item));
         write_message(output, "pain.001.001.09", &self.currency, |message| {
             message.write_group("CstmrCdtTrfInitn", |message| {
                 message.write_group("GrpHdr", |message| {
                     message.write_text("MsgId", &id)?;
                     message.write_time("CreDtTm", self.end_ms)?;
-                    write_totals(message)?;
-                    message.write_text("InitgPty/Nm", &self.bank_name)
+                    write_totals(message, &Vec::from_iter(&self.instructions))?;
+                    message.write_text("InitgPty/Nm", &bank_name)
                 })?;
-                message.write_group("PmtInf", write_payments)
+                let mut groups = [(sepa, true), (other, false)].into_iter().filter(|(group, _)| !group.is_empty());
+                groups.try_for_each(|(group, is_sepa)| {
+                    message.write_group("PmtInf", |message| write_payments(message, &group, is_sepa))
+                })
             })
         })
     }

@@ -158,6 +158,7 @@ impl Statement {
             if self.is_final() {
                 message.write_text("ElctrncSeqNb", &day.get_number().to_string())?;
             }
+            message.write_time("CreDtTm", end_ms + 1)?;
             message.write_group("FrToDt", |message| {
                 message.write_time("FrDtTm", day.get_start_ms())?;
                 message.write_time("ToDtTm", end_ms)

@@ -5,7 +5,7 @@ use septet_books::*;
 use septet_crypto::{Amount, BANK_COUNT, BankId, Digest};
 use septet_fixtures::{create_genesis, derive_account};
 use septet_ledger::{
-    Deposit, NoteCiphertext, PaymentReference, ReturnClaim, Sequence, Withdrawal,
+    Currency, Deposit, NoteCiphertext, PaymentReference, ReturnClaim, Sequence, Withdrawal,
     view::{BookAction, BookEntry},
 };
 
@@ -193,6 +193,7 @@ fn writes_a_statement_as_camt053_only_if_it_balances() {
     assert_eq!(text.matches("<Ntry>").count(), 4);
     for expected in [
         "<Nm>A &amp; B</Nm>",
+        "</ElctrncSeqNb><CreDtTm>2027-02-01T00:00:00.000Z</CreDtTm>",
         "<EndToEndId>=1+1 &lt;b&gt;&amp;\u{fffd}</EndToEndId>",
         r#"<Cd>CLBD</Cd></CdOrPrtry></Tp><Amt Ccy="XTS">15.00</Amt><CdtDbtInd>CRDT<"#,
         "<TtlCdtNtries><Sum>25.05</Sum></TtlCdtNtries><TtlDbtNtries><Sum>10.05</Sum>",
@@ -204,4 +205,32 @@ fn writes_a_statement_as_camt053_only_if_it_balances() {
     assert!(error.to_string().contains("the lines add up to"), "{error}");
     let closing = BankTotals { deposited: 10u128.pow(18), ..statement.closing };
     assert!(Statement { closing, ..statement }.check_camt053().unwrap_err().to_string().contains("18 digits"));
+}
+
+#[test]
+fn separates_sepa_payments_from_others() {
+    let iban = "DE89370400440532013000";
+    let payments = [(1, "TESTUS33/1"), (2, iban), (100_000_000_000, iban), (4, "TR330006100519786457841326")];
+    let create_instruction = |(amount, beneficiary): (u64, &str)| PayoutInstruction {
+        reference: "P8-ABABABAB".parse().unwrap(),
+        amount: Amount(amount),
+        beneficiary: beneficiary.parse().unwrap(),
+    };
+    let file = PayoutFile {
+        ledger_id: create_genesis(None).get_ledger_id(),
+        currency: Currency { code: "EUR".into(), decimals: 2 },
+        bank: BANK_1,
+        bank_name: "x".repeat(100),
+        debtor_account: iban.parse().unwrap(),
+        start_ms: 0,
+        end_ms: START_MS,
+        instructions: payments.map(create_instruction).into(),
+    };
+    let mut output = Vec::new();
+    file.write_pain001(&mut output).unwrap();
+    let text = String::from_utf8(output).unwrap();
+    let [header, sepa, other] = Vec::from_iter(text.split("<PmtInf>")).try_into().unwrap();
+    assert!(header.contains("<NbOfTxs>4<") && !text.contains(&"x".repeat(71)));
+    assert!(sepa.contains("<NbOfTxs>1</NbOfTxs><CtrlSum>0.02</CtrlSum><PmtTpInf><SvcLvl><Cd>SEPA<"), "{sepa}");
+    assert!(other.contains("<NbOfTxs>3<") && !other.contains("SvcLvl"), "{other}");
 }

@@ -12,10 +12,13 @@ use septet_console::{
     parse_account,
     time::format_time,
 };
-use septet_crypto::{AccountId, AccountKey, Address, DecodeError};
+use septet_crypto::{AccountId, AccountKey, Address, Amount, DecodeError};
 use septet_ledger::{PaymentReference, ReturnClaim, WithdrawalClaim};
 
-use super::console_access::{CredentialsOption, PageOptions, create_enum_parser, format_page};
+use super::{
+    console_access::{CredentialsOption, PageOptions, create_enum_parser, format_page},
+    deposit_batch_file::read_deposit_batch,
+};
 use crate::output::Output;
 
 #[derive(Args)]
@@ -216,7 +219,7 @@ impl CustomerCommand {
                 output.print(&deposit, text)
             }
             Action::DepositBatch { file } => {
-                let record = client.make_deposit_batch(&septet_config::files::read_json(&file)?).await?;
+                let record = client.make_deposit_batch(&read_deposit_batch(&file)?).await?;
                 let (count, repeat_count) =
                     (record.deposits.len(), record.deposits.iter().filter(|item| item.is_repeat).count());
                 let total =
@@ -348,8 +351,15 @@ impl CustomerCommand {
                         format!("Withdrawal {reference} of {amount} is returned to account {payee}.")
                     }
                 };
+                let added = match approval.credited_amount {
+                    Amount::ZERO => "nothing".into(),
+                    amount => currency.format_amount(amount),
+                };
                 if let Some(decision) = &approval.earlier_approval {
-                    text += &format!(" This approval added nothing: {decision}.");
+                    text += &format!(" This approval added {added}: {decision}.");
+                } else if *kind != TransferKind::Payout && approval.credited_amount != approval.transfer.amount {
+                    text +=
+                        &format!(" This approval added {added}, because of earlier deposits with the same references.");
                 }
                 output.print(&approval, text)
             }

@@ -11,6 +11,7 @@ mod console;
 mod console_access;
 mod customer;
 mod demo;
+mod deposit_batch_file;
 mod devnet;
 mod directory;
 mod genesis;

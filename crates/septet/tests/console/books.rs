@@ -22,7 +22,7 @@ use crate::{
     access::{create_sign_in, read_credentials},
     common::{create_identity, retry_until_ok, wait_until},
     consoles::*,
-    payouts::{run_named_wallet, run_wallet_command, settle_unsent_payout},
+    payouts::{run_named_wallet, run_wallet_command, settle_unsent_payout, wait_for_beneficiaries},
     restore::{create_backup, restore_backup},
 };
 
@@ -340,14 +340,15 @@ async fn request_unpaid_return(consoles: &Consoles, reference: PaymentReference,
     consoles.get_maker(1).request_return(&request).await.unwrap().request_number
 }
 
-/// Settles as not sent a payout that another database's file may have, which needs the id from a refusal.
+/// Settles as not sent a payout, and confirms any file that a refusal names.
 async fn settle_despite_files(
     checker: &ConsoleClient,
     claim: &WithdrawalClaim,
     earlier_settlement_count: Option<u8>,
 ) -> septet_console::Result<Payout> {
-    let refusal = settle_unsent_payout(checker, claim, earlier_settlement_count).await.unwrap_err();
-    let unpaid_file = Some(refusal.message.split_once("--unpaid-file ").expect(&refusal.message).1.to_owned());
+    let result = settle_unsent_payout(checker, claim, earlier_settlement_count).await;
+    let advice = result.as_ref().err().and_then(|error| error.message.split_once("--unpaid-file "));
+    let unpaid_file @ Some(_) = advice.map(|(_, message_id)| message_id.to_owned()) else { return result };
     let completion = PayoutCompletion { finding: Some(PayoutFinding::NotSent), earlier_settlement_count, unpaid_file };
     checker.complete_payout(claim.reference, completion).await
 }
@@ -413,7 +414,7 @@ async fn puts_no_payout_into_two_files() {
     let (message_id, references) = read_payout_file(&consoles, 1, end_ms).await.unwrap();
     assert_eq!(references, [returned, settled, paid]);
     let overlapping_file = read_payout_file(&consoles, 1, end_ms + 1).await;
-    let request_number = request_unpaid_return(&consoles, returned, Some(message_id)).await;
+    let request_number = request_unpaid_return(&consoles, returned, Some(message_id.clone())).await;
     consoles.get_checker(1).approve_transfer(request_number).await.unwrap();
     let file_after_return = read_payout_file(&consoles, 1, end_ms).await;
 
@@ -421,11 +422,14 @@ async fn puts_no_payout_into_two_files() {
 
     // A second database pays one payout in a later file, and stops after it has settled another.
     restore_backup(&mut consoles, "before-payouts").await;
+    wait_for_beneficiaries(&consoles).await;
     let settle_payout = async |consoles: &Consoles, claim, earlier_count| {
         let result = consoles.get_maker(1).pay_out_withdrawal(claim).await;
         assert_eq!(get_error_code(result), Some(ErrorCode::AlreadyPaidOut));
         settle_despite_files(consoles.get_checker(1), claim, earlier_count).await.map_err(|error| error.code).map(drop)
     };
+    let refusal = settle_unsent_payout(consoles.get_checker(1), &claims[1], None).await.unwrap_err();
+    assert!(refusal.code == ErrorCode::Conflict && refusal.message.contains(&message_id), "{refusal}");
     let second_start_ms = wait_for_period_end(&consoles).await;
     settle_payout(&consoles, &claims[1], None).await.unwrap();
     let second_end_ms = wait_for_period_end(&consoles).await;

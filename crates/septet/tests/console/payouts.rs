@@ -60,6 +60,15 @@ pub async fn wait_for_states(consoles: &Consoles, expected: &[PayoutState]) {
     wait_until(&format!("the open payouts are {expected:?}"), has_states).await;
 }
 
+/// Waits until the books have given every open payout its beneficiary.
+pub async fn wait_for_beneficiaries(consoles: &Consoles) {
+    let has_beneficiaries = async || {
+        let page = consoles.get_maker(1).list_open_payouts(&PageQuery::default()).await.unwrap();
+        page.items.iter().all(|payout| payout.beneficiary.is_some())
+    };
+    wait_until("every open payout has a beneficiary", has_beneficiaries).await;
+}
+
 /// Abandons `request` while the bank's worker is down, and waits until the ledger has noted the payout.
 async fn interrupt_payout<T: std::fmt::Debug>(consoles: &mut Consoles, request: impl Future<Output = T>) {
     let worker = septet_devnet::ProcessId::new(to_bank(1), septet_ledger::Role::Worker);
@@ -87,6 +96,14 @@ async fn completes_each_interrupted_payout_once() {
     assert_eq!(codes, [None, already_paid, already_paid, already_paid]);
 
     assert_eq!(get_error_code(maker.pay_out_withdrawal(&approved).await), Some(ErrorCode::CheckerApprovalRequired));
+    // Release 0.3.0 stored the beneficiary as the customer had typed it.
+    let set_payee = |payee: &str| {
+        let records = septet_console::open_records(&consoles.devnet.banks[0]).unwrap();
+        records.execute("UPDATE transfer_requests SET payee = ?", [payee]).unwrap();
+    };
+    set_payee(&approved.beneficiary);
+    assert_eq!(get_error_code(maker.pay_out_withdrawal(&approved).await), Some(ErrorCode::CheckerApprovalRequired));
+    set_payee(IBAN);
     interrupt_payout(&mut consoles, checker.approve_transfer(2)).await;
     assert_eq!(checker.approve_transfer(2).await.unwrap().transfer.amount, Amount(125_000));
     let error = checker.approve_transfer(2).await.unwrap_err();
@@ -120,7 +137,7 @@ async fn completes_each_interrupted_payout_once() {
     consoles.restart_console(1).await;
     consoles.provision_officers(1);
     wait_for_states(&consoles, &[PayoutState::Uncertain; 2]).await;
-    assert_eq!(get_error_code(checker.complete_payout(restored.reference, not_sent).await), Some(ErrorCode::Conflict));
+    wait_for_beneficiaries(&consoles).await;
     for (claim, expected_maker) in [(&restarted, "maker-1"), (&restored, UNKNOWN_TEXT)] {
         assert_eq!(get_error_code(maker.pay_out_withdrawal(claim).await), already_paid);
         let payout = checker.complete_payout(claim.reference, Some(PayoutFinding::Sent)).await.unwrap();
@@ -373,6 +390,10 @@ async fn notes_no_settlement_for_an_unknown_beneficiary() {
     consoles.restart_console(1).await;
     consoles.provision_officers(1);
     wait_for_states(&consoles, &[PayoutState::Uncertain]).await;
+    // A wallet of release 0.3.0 seals no claim.
+    wait_for_beneficiaries(&consoles).await;
+    let sql = "UPDATE withdrawals SET claim = NULL";
+    septet_console::open_records(&consoles.devnet.banks[0]).unwrap().execute(sql, ()).unwrap();
     let result = settle_unsent_payout(consoles.get_checker(1), &claim, None).await;
     assert_eq!(get_error_code(result), Some(ErrorCode::Conflict));
     assert_eq!(get_error_code(consoles.get_maker(1).pay_out_withdrawal(&claim).await), Some(ErrorCode::AlreadyPaidOut));

@@ -347,6 +347,9 @@ pub struct TransferApproval {
     pub transfer: Transfer,
     /// For a deposit or a return that was approved before: that approval. This one has credited nothing more.
     pub earlier_approval: Option<RequestDecision>,
+    /// What this approval has credited, which excludes the deposits that were made earlier. It is 0 for a payout.
+    #[serde(default)]
+    pub credited_amount: Amount,
     /// For a payout: whether a pain.001 file pays it, so that nobody else must.
     pub is_paid_by_file: bool,
 }

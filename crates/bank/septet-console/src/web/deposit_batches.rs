@@ -5,7 +5,7 @@ use maud::{Markup, html};
 
 use super::{
     Routes,
-    components::{abbreviate_id, format_money, render_paged_table, render_search},
+    components::{abbreviate_id, capitalize, format_money, render_paged_table, render_search},
     layout::render_page,
     session::Session,
 };
@@ -13,6 +13,7 @@ use crate::{
     Result,
     http::{Path, Query},
     model::{DepositRequest, PageQuery},
+    time::format_time,
 };
 
 pub(super) fn create_routes() -> Routes {
@@ -28,7 +29,16 @@ async fn show_batch(session: Session, Path(number): Path<u64>, Query(query): Que
             td.number { (format_money(&session.console.genesis.currency, deposit.amount)) }
         }
     };
+    let (request, decision) = session.console.transfers.get_transfer_request(&session.officer, number)?;
     let content = html! {
+        dl.card.details {
+            dt { "Total" } dd {
+                strong { (format_money(&session.console.genesis.currency, request.transfer.amount)) }
+                " in " (request.transfer.payee)
+            }
+            dt { "Entered by" } dd { (request.maker) ", " (format_time(request.created_ms)) }
+            dt { "Status" } dd { (decision.map_or_else(|| "Waits for a checker".into(), capitalize)) }
+        }
         (render_search(&query, "Reference or account", html! {}))
         (render_paged_table(&session, (&query, &page), "", &["Reference", "Account", ">Amount"], render_cells))
     };

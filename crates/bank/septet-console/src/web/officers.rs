@@ -60,10 +60,14 @@ fn render_officers(session: &Session, fields: &Fields, error: Option<&ConsoleErr
                     td { a href={ "/officers/" (officer.username) } { (officer.username) } }
                     td { (capitalize(officer.role)) }
                     td { (render_badge(class, capitalize(officer.status))) }
-                    td { (officer.last_sign_in_ms.map_or_else(|| "Never".into(), format_time)) }
+                    td {
+                        @if officer.role == OfficerRole::Service { "Uses a token" }
+                        @else { (officer.last_sign_in_ms.map_or_else(|| "Never".into(), format_time)) }
+                    }
                 }
             }
         }))
+        p.hint { "An administrator adds a program's account with " code { "septet service-account add" } "." }
         @if session.officer.has_permission(Permission::ManageOfficers) { form.card method="post" action="/officers" {
             h2 { "Invite an officer" }
             (session.render_csrf_field())
@@ -170,7 +174,7 @@ async fn show_officer(session: Session, Path(username): Path<String>) -> Result<
         @if session.officer.has_permission(Permission::ManageOfficers) && username != session.officer.username { .columns {
             @for (action, label, description) in actions.into_iter().filter(|action| !is_service || action.0 != "reset") {
                 .card {
-                    p { (description) }
+                    p { (if is_service { "For a program that is retired, or whose token has leaked." } else { description }) }
                     a.button.danger href={ "/officers/" (username) "/" (action) } { (label) }
                 }
             }
@@ -192,7 +196,11 @@ fn render_confirmation(session: &Session, username: &str, verb: &str, consequenc
         p.lead { (capitalize(officer.role)) ", " (officer.status) }
         form.card method="post" {
             (session.render_csrf_field())
-            p { "The password, the authenticator key, all sessions and all API tokens end immediately. " (consequence) }
+            p {
+                @if officer.role == OfficerRole::Service { "Its token ends immediately. " }
+                @else { "The password, the authenticator key, all sessions and all API tokens end immediately. " }
+                (consequence)
+            }
             .actions { button.danger { (verb) " " (username) } a.button href={ "/officers/" (username) } { "Cancel" } }
         }
     };

@@ -5,6 +5,7 @@ use axum::{
     routing::{get, post},
 };
 use maud::{Markup, html};
+use septet_crypto::Amount;
 
 use super::{
     Routes,
@@ -24,6 +25,7 @@ use crate::{
 };
 
 const LIST_PATH: &str = "/transfer-requests";
+const DECIDED_TITLE: &str = "Already decided";
 
 pub(super) fn create_routes() -> Routes {
     Routes::new()
@@ -84,10 +86,10 @@ pub(super) fn render_completion_page(
     render_page(session, title, actions, content)
 }
 
-fn render_decision_page(session: &Session, transfer: &Transfer, notice: String) -> Markup {
+fn render_decision_page(session: &Session, title: &str, transfer: &Transfer, notice: String) -> Markup {
     let content =
         html! { p.notice.warning role="status" { (capitalize(notice)) } (render_transfer(session, transfer)) };
-    render_page(session, "Already decided", html! { a.button href=(LIST_PATH) { "Back to the requests" } }, content)
+    render_page(session, title, html! { a.button href=(LIST_PATH) { "Back to the requests" } }, content)
 }
 
 /// A card keeps its buttons beside its own transfer at every width, which a row of a table does not.
@@ -128,6 +130,7 @@ async fn show_requests(session: Session, Query(query): Query<PageQuery>) -> Resu
         @if page.total_count == 0 { p.empty { "Nothing waits for a checker." } }
         ul.requests { @for request in &page.items { (render_request(&session, request)) } }
         (render_pager(&session, &query, &page))
+        p.hint { "A maker enters many deposits at once with " code { "septet customer deposit-batch" } "." }
     };
     Ok(render_page(&session, "Transfer requests", html! {}, content))
 }
@@ -135,7 +138,7 @@ async fn show_requests(session: Session, Query(query): Query<PageQuery>) -> Resu
 async fn show_rejection(session: Session, Path(request_number): Path<u64>) -> Result<Markup> {
     let (request, decision) = session.console.transfers.get_transfer_request(&session.officer, request_number)?;
     if let Some(decision) = decision {
-        return Ok(render_decision_page(&session, &request.transfer, format!("{decision}.")));
+        return Ok(render_decision_page(&session, DECIDED_TITLE, &request.transfer, format!("{decision}.")));
     }
     let content = html! {
         p.lead { "No money moves. A maker can enter the " (capitalize(request.transfer.kind).to_lowercase()) " again, which then needs a checker." }
@@ -150,11 +153,19 @@ async fn show_rejection(session: Session, Path(request_number): Path<u64>) -> Re
 }
 
 async fn approve_transfer(Path(request_number): Path<u64>, Submission(session, _): Submission) -> Result<Markup> {
-    let TransferApproval { transfer, earlier_approval, is_paid_by_file } =
+    let TransferApproval { transfer, earlier_approval, credited_amount, is_paid_by_file } =
         session.console.transfers.approve_transfer(&session.officer, request_number).await?;
-    if let Some(decision) = earlier_approval {
-        let notice = format!("{decision}. The account is credited once, and this approval added nothing.");
-        return Ok(render_decision_page(&session, &transfer, notice));
+    let is_partial = transfer.kind != TransferKind::Payout && credited_amount != transfer.amount;
+    if earlier_approval.is_some() || is_partial {
+        let cause = earlier_approval
+            .map_or_else(|| "An earlier request had the same reference".into(), |decision| decision.to_string());
+        let added = match credited_amount {
+            Amount::ZERO => "nothing".into(),
+            amount => format_money(&session.console.genesis.currency, amount),
+        };
+        let notice = format!("{cause}. The account is credited once, and this approval added {added}.");
+        let title = if credited_amount == Amount::ZERO { DECIDED_TITLE } else { "Credited earlier in part" };
+        return Ok(render_decision_page(&session, title, &transfer, notice));
     }
     Ok(render_completion_page(
         &session,

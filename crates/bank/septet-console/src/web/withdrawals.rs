@@ -27,8 +27,7 @@ async fn show_unpaid_withdrawals(session: Session, Query(query): Query<PageQuery
     let page = session.console.books.list_unpaid_withdrawals(&session.officer, &query).await?;
     let render_cells = |withdrawal: &WithdrawalRecord| {
         html! {
-            td.nowrap { (format_time(withdrawal.time_ms)) }
-            td.nowrap { code { (withdrawal.reference) } }
+            td.nowrap { code { (withdrawal.reference) } small { (format_time(withdrawal.time_ms)) } }
             td.number { (format_money(&session.console.genesis.currency, withdrawal.amount)) }
             td {
                 @if let Some(claim) = &withdrawal.claim {
@@ -44,7 +43,7 @@ async fn show_unpaid_withdrawals(session: Session, Query(query): Query<PageQuery
             }
         }
     };
-    let headings = ["Time", "Withdrawal", ">Amount", "Beneficiary"];
+    let headings = ["Withdrawal", ">Amount", "Beneficiary"];
     let content = html! {
         p.lead { "This bank owes these withdrawals, oldest first. None shows the account that made it." }
         (render_search(&query, "Payment reference", html! {}))

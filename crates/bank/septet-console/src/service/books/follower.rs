@@ -5,6 +5,8 @@ use std::{sync::Arc, time::Duration};
 use metrics::gauge;
 use rusqlite::Connection;
 use septet_books::Positions;
+use septet_config::SecretName;
+use septet_escrow::ResultSecretKey;
 use septet_ledger::{Checkpoint, Sequence, view::ListBookEntries};
 use tokio::time::{sleep, timeout};
 
@@ -32,8 +34,10 @@ impl Books {
         let first_sequence = Sequence(stored_sequence.max(*next_sequence));
         let page = self.ledger.query_ledger(ListBookEntries { first_sequence }).await?;
         if !page.entries.is_empty() || page.next_sequence.0 - stored_sequence >= MAX_UNSTORED_ENTRIES {
-            let result_key = self.directory.secrets.read_result_key()?;
-            records.write(|connection| self.to_journal(connection).add_page(&page, &result_key))?;
+            // A wallet can seal a claim to a staged key before the console has restarted with it.
+            let seeds = self.directory.secrets.list_seeds(SecretName::Result)?;
+            let result_keys = Vec::from_iter(seeds.iter().map(|seed| ResultSecretKey::from_seed(seed)));
+            records.write(|connection| self.to_journal(connection).add_page(&page, &result_keys))?;
         }
         *next_sequence = page.next_sequence.0;
         Ok((page.next_sequence.0 == page.checkpoint.entry_count).then_some(page.checkpoint))

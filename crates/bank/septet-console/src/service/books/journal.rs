@@ -115,13 +115,13 @@ impl Journal<'_> {
         Ok(totals)
     }
 
-    /// Appends `page`, which must follow the stored entries. `result_key` opens the claims of the bank's withdrawals.
-    pub fn add_page(self, page: &BookPage, result_key: &ResultSecretKey) -> Result<()> {
+    /// Appends `page`, which must follow the stored entries. `result_keys` open the claims of the bank's withdrawals.
+    pub fn add_page(self, page: &BookPage, result_keys: &[ResultSecretKey]) -> Result<()> {
         let (_, opening_totals) = self.read_state()?;
         let (mut totals, mut postings) = (opening_totals.clone(), Vec::new());
         for entry in &page.entries {
             if let Some(posting) = totals.post_entry(entry, |sequence| find_unpaid(self.connection, sequence))? {
-                self.update_withdrawals(entry, &posting, result_key)?;
+                self.update_withdrawals(entry, &posting, result_keys)?;
                 postings.push(StoredPosting { posting, deposit_reference: self.find_deposit_reference(entry)? });
             }
         }
@@ -135,10 +135,11 @@ impl Journal<'_> {
         Ok(self.connection.prepare_cached(sql)?.execute((page.next_sequence.0, encode(&totals))).map(drop)?)
     }
 
-    fn update_withdrawals(self, entry: &BookEntry, posting: &Posting, result_key: &ResultSecretKey) -> Result<()> {
+    fn update_withdrawals(self, entry: &BookEntry, posting: &Posting, result_keys: &[ResultSecretKey]) -> Result<()> {
         if let BookAction::Withdrawal { reference, terms, sealed_claim } = &entry.action {
             let is_own = terms.paying_bank == self.bank;
-            let claim = is_own.then(|| WithdrawalClaim::open(*reference, terms, sealed_claim, result_key)).flatten();
+            let open_claim = |key| WithdrawalClaim::open(*reference, terms, sealed_claim, key);
+            let claim = is_own.then(|| result_keys.iter().find_map(open_claim)).flatten();
             self.connection.prepare_cached("INSERT INTO withdrawals VALUES (?, ?, ?, ?, ?, ?, NULL)")?.execute((
                 entry.sequence.0,
                 reference.to_string(),

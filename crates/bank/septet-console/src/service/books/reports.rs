@@ -35,10 +35,21 @@ impl Books {
         self.update_books().await
     }
 
+    /// Fails unless the books are current. Call it before an answer that says what the ledger lacks.
+    async fn update_to_confirmed_ledger(&self) -> Result<Checkpoint> {
+        self.ledger.confirm_current_ledger().await?;
+        self.update_books().await
+    }
+
     /// Returns the last millisecond of `moment`, the totals before its day, and the totals up to it.
     async fn read_moment(&self, moment: MomentQuery) -> Result<(u64, Totals, Totals)> {
         require!(moment.day.is_none() || moment.height.is_none(), InvalidInput, "give either day or height, not both");
-        let newest = self.update_to_current_ledger().await?;
+        let mut newest = self.update_to_current_ledger().await?;
+        if moment.day.is_some_and(|day| day.select_last_time_ms(&newest).is_err())
+            || moment.height > Some(newest.height.0)
+        {
+            newest = self.update_to_confirmed_ledger().await?;
+        }
         let time_ms = match (moment.day, moment.height.map(Height)) {
             (Some(day), _) => {
                 day.select_last_time_ms(&newest).map_err(|error| ErrorCode::NotFound.with_message(error))?
@@ -97,13 +108,17 @@ impl Books {
 
     pub async fn get_withdrawal(&self, officer: &Officer, reference: PaymentReference) -> Result<WithdrawalRecord> {
         officer.check_permission(Permission::ViewWithdrawals)?;
-        self.update_to_current_ledger().await?;
         self.audit_log.log_view(officer, "view_withdrawal", reference, "")?;
         let sql = "SELECT * FROM withdrawals WHERE sequence = ? AND reference = ? AND bank = ?";
         let values = (reference.sequence.0.to_string(), reference.to_string(), self.bank.get());
-        let record =
-            self.storage.records.read(|connection| query_rows(connection, sql, values, read_withdrawal))?.pop();
-        record.ok_or_else(|| ErrorCode::NotFound.with_message(format_args!("this bank pays no withdrawal {reference}")))
+        let find_record =
+            || self.storage.records.read(|connection| query_rows(connection, sql, values.clone(), read_withdrawal));
+        if find_record()?.is_empty() {
+            self.update_to_confirmed_ledger().await?;
+        }
+        find_record()?
+            .pop()
+            .ok_or_else(|| ErrorCode::NotFound.with_message(format_args!("this bank pays no withdrawal {reference}")))
     }
 
     /// Lists the withdrawals that this bank owes, oldest first.
@@ -113,7 +128,7 @@ impl Books {
         query: &PageQuery,
     ) -> Result<Page<WithdrawalRecord>> {
         officer.check_permission(Permission::ViewWithdrawals)?;
-        self.update_to_current_ledger().await?;
+        self.update_to_confirmed_ledger().await?;
         self.audit_log.log_page_view(officer, "list_withdrawals", "", query)?;
         let mut search = Search::new("(SELECT *, reference AS search_text FROM withdrawals)");
         search.add_condition("closing_sequence IS NULL").add_filter("bank = ?", Some(self.bank));

@@ -198,7 +198,7 @@ impl Reconciler {
         let CommittedAction { entry, operation_id, .. } = *action;
         if let Finding::Anchor(content) = &action.finding {
             let Some(revocation) = content.as_ref().and_then(AnchorContent::get_revocation) else { return Ok(()) };
-            self.transfers.apply_rejection(connection, revocation, entry.time_ms)?;
+            self.transfers.apply_rejection(connection, revocation, entry)?;
             self.transfers.apply_file_period(connection, revocation, entry)?;
             return self.apply_revocation(connection, revocation);
         }

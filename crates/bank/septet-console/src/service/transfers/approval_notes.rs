@@ -13,7 +13,7 @@ use super::Transfers;
 use crate::{
     Result,
     matching::derive_identity_key,
-    model::TransferKind,
+    model::{TransferKind, TransferRequest},
     service::{ledger::SUBMIT_TIMEOUT, to_ledger_error},
 };
 
@@ -37,6 +37,25 @@ impl Transfers {
             BankAction::RecordPayout(Sequence(APPROVAL_FLAG | number))
         };
         self.storage.key.list_hashes("septet/console/approval-note/v1", &value).into_iter().map(create_note).collect()
+    }
+
+    /// Returns whether the database has a note of the approval of `request` that is committed before `end_sequence`.
+    ///
+    /// Without `end_sequence`, a note that is still to be submitted counts too.
+    pub(super) fn has_approval_note(
+        &self,
+        connection: &Connection,
+        request: &TransferRequest,
+        end_sequence: Option<Sequence>,
+    ) -> Result<bool> {
+        for note in self.list_approval_notes(request.request_number, &request.transfer.reference) {
+            let operation_id = note.compute_id(&self.genesis.get_ledger_id(), self.bank).to_string();
+            let sql = "SELECT 1 FROM operations WHERE operation_id = ?1 AND (?2 ISNULL OR sequence < ?2)";
+            if connection.prepare_cached(sql)?.exists((operation_id, end_sequence.map(|sequence| sequence.0)))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns the entry of the note with which any console of the bank has approved the request.

@@ -5,14 +5,12 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Context as _;
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{AccountId, Amount, Digest};
-use septet_ledger::{
-    BankAction, Deposit, Operation, Sequence,
-    view::{GetIssuance, GetWalletOperation},
-};
+use septet_ledger::{BankAction, Deposit, Operation, Sequence, view::GetWalletOperation};
 
 use super::{
     Transfers,
     deposit_references::contains_deposit_id,
+    issuance::RemainingIssuance,
     request_states::{DecisionSource, decide_request, overrule_approval},
     requests::Authorization,
 };
@@ -230,14 +228,19 @@ impl Transfers {
             self.operations.read_committed_actions().await?;
         }
         // A repetition stores no deposit, and needs no validator.
-        if find_earlier_deposit()?.is_none() {
-            self.check_deposit(account_id, transfer.amount).await?;
-        }
+        let issuance = match find_earlier_deposit()? {
+            None => Some(self.check_deposit(account_id, transfer.amount).await?),
+            Some(_) => None,
+        };
         let (operation_id, is_repeat) = self.storage.records.write(|connection| {
             if let Some(earlier) = self.find_deposit(connection, transfer)? {
                 self.check_repetition(&earlier, transfer)?;
                 if let Authorization::Checker(..) = authorization {
-                    self.complete_transfer(connection, authorization, transfer)?;
+                    self.complete_transfer(
+                        connection,
+                        authorization,
+                        &Transfer { amount: Amount::ZERO, ..transfer.clone() },
+                    )?;
                 }
                 let sql =
                     "UPDATE recovered_deposits SET reference_key = derive_reference_key(?) WHERE operation_id = ?";
@@ -253,6 +256,9 @@ impl Transfers {
                            WHERE kind = 'deposit' AND reference = ? AND ?";
                 connection.execute(sql, (&transfer.reference, options.confirm_new_deposit))?;
                 return Ok(Err(error));
+            }
+            if let Some(issuance) = issuance {
+                self.check_unreserved_issuance(connection, transfer.amount.into(), issuance)?;
             }
             let (operation_id, _) = self.insert_deposit(connection, authorization, transfer, account_id)?;
             self.complete_transfer(connection, authorization, transfer)?;
@@ -300,13 +306,8 @@ impl Transfers {
         }
     }
 
-    pub(super) async fn query_available_issuance(&self) -> Result<u128> {
-        let issuance = &self.ledger.query_ledger(GetIssuance).await?[self.bank.to_index()];
-        Ok((u128::from(issuance.limit) + issuance.withdrawn).saturating_sub(issuance.deposited))
-    }
-
     /// Refuses a deposit that the ledger would reject, before it is signed and becomes irrevocable.
-    async fn check_deposit(&self, account_id: AccountId, amount: Amount) -> Result<()> {
+    async fn check_deposit(&self, account_id: AccountId, amount: Amount) -> Result<RemainingIssuance> {
         require!(amount > Amount::ZERO, InvalidInput, "the amount is zero");
         require!(
             self.customers.load_account(account_id)?.sequence.is_some(),
@@ -314,27 +315,6 @@ impl Transfers {
             "the registration of account {account_id} is not committed"
         );
         self.check_issuance(amount).await
-    }
-
-    /// Fails if a deposit of `amount` exceeds the rest of the bank's issuance limit.
-    pub(super) async fn check_issuance(&self, amount: Amount) -> Result<()> {
-        let mut available_amount = self.query_available_issuance().await?;
-        if available_amount < u128::from(amount) {
-            // The refusal is final, and a ledger that is behind may lack a withdrawal or a higher limit.
-            self.ledger.confirm_current_ledger().await?;
-            available_amount = self.query_available_issuance().await?;
-        }
-        self.check_available_issuance(amount.into(), available_amount)
-    }
-
-    pub(super) fn check_available_issuance(&self, amount: u128, available_amount: u128) -> Result<()> {
-        let available_text = self.genesis.currency.format_amount(available_amount);
-        require!(
-            amount <= available_amount,
-            LedgerRejected,
-            "the deposit exceeds the {available_text} left of the bank's issuance limit"
-        );
-        Ok(())
     }
 
     pub fn list_deposits(

@@ -6,6 +6,7 @@ mod deposit_references;
 mod deposits;
 mod file_confirmations;
 mod file_periods;
+mod issuance;
 mod open_payouts;
 mod payout_notes;
 mod payouts;

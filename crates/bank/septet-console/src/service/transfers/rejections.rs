@@ -8,12 +8,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OptionalExtension as _, Row};
 use septet_crypto::{Digest, decode, encode};
+use septet_ledger::LedgerEntry;
 
 use super::{
     Transfers,
     payout_notes::create_return_note,
     payouts::parse_payout_reference,
-    request_states::{DecisionSource, decide_request, find_request, read_decision},
+    request_states::{DecisionSource, decide_request, find_request, overrule_rejection, read_decision},
 };
 use crate::{
     Result,
@@ -61,8 +62,9 @@ pub(crate) fn encode_rejection(key: &StorageKey, transfer: &Transfer, decision: 
 }
 
 impl Transfers {
-    /// Records the rejection that the `encoding` of an anchor at `time_ms` has, if any, unless the database knows it.
-    pub fn apply_rejection(&self, connection: &Connection, encoding: Digest, time_ms: u64) -> Result<()> {
+    /// Records the rejection that the `encoding` of the anchor in `entry` has, if any, unless the database knows it.
+    pub fn apply_rejection(&self, connection: &Connection, encoding: Digest, entry: LedgerEntry) -> Result<()> {
+        let time_ms = entry.time_ms;
         let rejection: AnchoredRejection = decode(&encoding.0).map_err(anyhow::Error::from)?;
         let (REJECTION_TAG, Ok(request_number)) = (rejection.tag, u64::try_from(rejection.request_number)) else {
             return Ok(());
@@ -76,6 +78,23 @@ impl Transfers {
             list_reference_hashes(&self.storage.key, transfer.kind, &transfer.reference)
                 .contains(&rejection.reference_hash)
         });
+        // The console whose note precedes the rejection credits the batch, without looking for one again.
+        if let Some((request, decision)) = &state
+            && request.transfer.kind == TransferKind::DepositBatch
+            && self.has_approval_note(connection, request, Some(entry.sequence))?
+        {
+            if decision.as_ref().is_none_or(|decision| decision.outcome != RequestOutcome::Rejected) {
+                return Ok(());
+            }
+            overrule_rejection(connection, request_number)?;
+            let detail = "another console's approval precedes the rejection";
+            return self.audit_log.get_audit_writer().log_console_action(
+                connection,
+                "discard_rejection",
+                request_number,
+                detail,
+            );
+        }
         match state {
             Some((_, Some(RequestDecision { outcome: RequestOutcome::Rejected, .. }))) => return Ok(()),
             Some((_, None)) => {

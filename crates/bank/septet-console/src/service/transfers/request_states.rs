@@ -10,8 +10,13 @@ use crate::{
     matching::{derive_identity_key, is_same_reference},
     model::{RequestDecision, RequestOutcome, Transfer, TransferKind, TransferRequest},
     storage::{RowExt as _, query_rows},
-    time::get_time_ms,
+    time::{get_block_time_ms, get_time_ms},
 };
+
+/// Less than any block's time in milliseconds.
+const MAX_CONSECUTIVE_NUMBER: u64 = 1 << 40;
+/// Keeps the numbers below 2^53, which JSON parsers read exactly, until the year 2106.
+const NUMBERS_PER_SECOND: u64 = 1 << 21;
 
 /// All requests. One that waits has no `state`.
 pub(super) const REQUESTS: &str = "(
@@ -97,6 +102,17 @@ pub(super) fn find_waiting_request(
     Ok(requests.find(|request| is_same_reference(&request.transfer.reference, reference)))
 }
 
+/// Returns the number of the request after `last_number`, at the block time `time_ms`.
+///
+/// A console counts from 1 until its second start, which moves it past [`MAX_CONSECUTIVE_NUMBER`]. Any later database can
+/// be a copy that runs beside another, so each number is then the time in seconds with a random step.
+fn generate_request_number(last_number: u64, time_ms: u64) -> u64 {
+    if last_number < MAX_CONSECUTIVE_NUMBER {
+        return last_number + 1;
+    }
+    last_number.max(time_ms / 1000 * NUMBERS_PER_SECOND) + rand::random_range(1..NUMBERS_PER_SECOND / 2)
+}
+
 pub(super) fn insert_request(
     connection: &Connection,
     maker: &str,
@@ -104,9 +120,12 @@ pub(super) fn insert_request(
     payout_note_count: u64,
 ) -> Result<TransferRequest> {
     let sql = "INSERT INTO transfer_requests
-                   (kind, reference, reference_key, payee, amount, maker, created_ms, payout_note_count)
-               VALUES (?1, ?2, derive_reference_key(?2), ?3, ?4, ?5, ?6, ?7) RETURNING *";
-    let values = (kind.to_string(), reference, payee, amount.to_string(), maker, get_time_ms(), payout_note_count);
+                   (kind, reference, reference_key, payee, amount, maker, created_ms, payout_note_count, request_number)
+               VALUES (?1, ?2, derive_reference_key(?2), ?3, ?4, ?5, ?6, ?7, ?8) RETURNING *";
+    let number_sql = "SELECT coalesce(max(seq), 0) FROM sqlite_sequence WHERE name = 'transfer_requests'";
+    let number = generate_request_number(connection.query_one(number_sql, (), |row| row.get(0))?, get_block_time_ms());
+    let values =
+        (kind.to_string(), reference, payee, amount.to_string(), maker, get_time_ms(), payout_note_count, number);
     Ok(connection.query_one(sql, values, read_request)?)
 }
 
@@ -144,8 +163,33 @@ pub(super) fn decide_request(
     Ok(transition)
 }
 
+/// Lets a rejected request wait again, because the ledger has the note of its approval before that rejection.
+pub(super) fn overrule_rejection(connection: &Connection, request_number: u64) -> Result<()> {
+    let sql = "INSERT INTO transfer_requests (request_number, kind, reference, reference_key, payee, amount, maker, created_ms)
+               SELECT request_number, kind, reference, derive_reference_key(reference), payee, amount, maker, created_ms
+               FROM decided_requests WHERE request_number = ?";
+    connection.execute(sql, [request_number])?;
+    Ok(connection.execute("DELETE FROM decided_requests WHERE request_number = ?", [request_number]).map(drop)?)
+}
+
 /// Replaces the approval of a request with the `rejection` of another console. The caller discards its transfer.
 pub(super) fn overrule_approval(connection: &Connection, rejection: &RequestDecision) -> Result<()> {
     let sql = "UPDATE decided_requests SET state = 'rejected', decider = ?, decided_ms = ? WHERE request_number = ?";
     Ok(connection.execute(sql, (&rejection.officer, rejection.time_ms, rejection.request_number)).map(drop)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn gives_copies_of_a_database_other_numbers_in_the_same_block() {
+        let time_ms = 1_800_000_000_000;
+        let list_numbers =
+            || std::iter::successors(Some(time_ms), |&last| Some(generate_request_number(last, time_ms)));
+        let [first, second] = [(); 2].map(|()| Vec::from_iter(list_numbers().skip(1).take(3)));
+        assert_ne!(first, second);
+        assert!(first.is_sorted_by(|earlier, later| earlier < later) && first[2] < 1 << 53);
+        assert!(generate_request_number(time_ms, time_ms + 1_000) > first[2]);
+    }
 }

@@ -77,7 +77,8 @@ impl Transfers {
         let reference = &transfer.reference;
         if let Some(request) = find_waiting_request(connection, transfer.kind, reference)? {
             require!(
-                request.transfer == *transfer,
+                // A withdrawal determines its payout, whose beneficiary release 0.3.0 stored as the customer typed it.
+                transfer.kind == TransferKind::Payout || request.transfer == *transfer,
                 Conflict,
                 "the reference {reference:?} belongs to request {}, which has another account, amount or spelling",
                 request.request_number
@@ -104,6 +105,7 @@ impl Transfers {
                 files.description
             ));
         }
+        warnings.extend(self.describe_rejected_rows(connection, &request)?);
         let sql = "SELECT 1 FROM officers WHERE username = ? AND status = 'disabled'";
         if connection.prepare_cached(sql)?.exists([&request.maker])? {
             warnings.push(format!(
@@ -257,12 +259,20 @@ impl Transfers {
         select_transition(decision.as_ref(), RequestOutcome::Approved)?;
         let (authorization, transfer) = (Authorization::Checker(officer, &request), &request.transfer);
         let result = match transfer.kind {
-            TransferKind::Deposit => self.execute_deposit(authorization, transfer, Default::default()).await.map(drop),
+            TransferKind::Deposit => {
+                let deposit = self.execute_deposit(authorization, transfer, Default::default()).await;
+                deposit.map(|deposit| if deposit.is_repeat { Amount::ZERO } else { deposit.amount })
+            }
             TransferKind::DepositBatch => self.approve_batch(officer, &request).await,
             TransferKind::Return => self.execute_return(officer, &request).await,
             TransferKind::Payout => {
                 let payout @ Payout { is_paid_by_file, .. } = self.execute_payout(authorization, transfer).await?;
-                return Ok(TransferApproval { transfer: payout.into(), earlier_approval: None, is_paid_by_file });
+                return Ok(TransferApproval {
+                    transfer: payout.into(),
+                    earlier_approval: None,
+                    credited_amount: Amount::ZERO,
+                    is_paid_by_file,
+                });
             }
         };
         if result.is_err() {
@@ -270,9 +280,10 @@ impl Transfers {
             let (_, decision) = self.storage.records.read(|connection| load_request(connection, request_number))?;
             select_transition(decision.as_ref(), RequestOutcome::Approved)?;
         }
-        result.map(|()| TransferApproval {
+        result.map(|credited_amount| TransferApproval {
             transfer: request.transfer,
             earlier_approval: decision,
+            credited_amount,
             is_paid_by_file: false,
         })
     }
@@ -281,7 +292,8 @@ impl Transfers {
     async fn check_transfer_absent(&self, request: &TransferRequest) -> Result<()> {
         let TransferRequest { request_number, transfer, .. } = request;
         if transfer.kind == TransferKind::DepositBatch {
-            return self.check_batch_absent(request).await;
+            self.operations.read_current_actions().await?;
+            return self.storage.records.read(|connection| self.check_batch_absent(connection, request));
         }
         if transfer.kind != TransferKind::Deposit {
             let reference = parse_payout_reference(transfer)?;
@@ -318,6 +330,7 @@ impl Transfers {
         let (request, _) = self.load_current_request(request_number).await?;
         self.check_transfer_absent(&request).await?;
         self.storage.records.write(|connection| {
+            self.check_batch_absent(connection, &request)?;
             let source = DecisionSource::Officer(&officer.username);
             match decide_request(connection, request_number, RequestOutcome::Rejected, source)? {
                 Transition::Decide => self.log_transfer(connection, officer, "reject", &request.transfer),

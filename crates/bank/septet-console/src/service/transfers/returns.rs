@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_crypto::{AccountId, Digest};
+use septet_crypto::{AccountId, Amount, Digest};
 use septet_ledger::{BankAction, Deposit, PaymentReference, ReturnClaim, view::FindAccounts};
 
 use super::{
@@ -184,17 +184,28 @@ impl Transfers {
     }
 
     /// Stores the return of `request` unless it is stored, and waits until the ledger has credited it.
-    pub(super) async fn execute_return(self: &Arc<Self>, checker: &Officer, request: &TransferRequest) -> Result<()> {
+    ///
+    /// Returns the amount that this call has credited.
+    pub(super) async fn execute_return(
+        self: &Arc<Self>,
+        checker: &Officer,
+        request: &TransferRequest,
+    ) -> Result<Amount> {
         let transfer = &request.transfer;
         let reference = parse_payout_reference(transfer)?;
         let account_id: AccountId = transfer.payee.parse().map_err(anyhow::Error::from)?;
         let deposit =
             Deposit { deposit_id: ReturnClaim::derive_deposit_id(reference), account_id, amount: transfer.amount };
+        let mut issuance = None;
         if self.storage.records.read(|connection| Ok(check_no_stored_return(connection, reference).is_ok()))? {
             self.storage.records.read(|connection| self.check_return_confirmation(connection, reference))?;
-            self.check_issuance(transfer.amount).await?;
+            issuance = Some(self.check_issuance(transfer.amount).await?);
         }
-        let operation_id = self.storage.records.write(|connection| {
+        let (operation_id, is_new) = self.storage.records.write(|connection| {
+            let is_new = check_no_stored_return(connection, reference).is_ok();
+            if let Some(issuance) = issuance.filter(|_| is_new) {
+                self.check_unreserved_issuance(connection, transfer.amount.into(), issuance)?;
+            }
             self.complete_transfer(connection, Authorization::Checker(checker, request), transfer)?;
             let operation_id = self.operations.insert_operation(connection, BankAction::Deposit(deposit))?;
             let values = (
@@ -209,14 +220,14 @@ impl Transfers {
                 operation_id.to_string(),
             );
             connection.execute("INSERT OR IGNORE INTO returns VALUES (?, ?, ?, ?, ?, ?, ?, ?, FALSE, ?)", values)?;
-            Ok(operation_id)
+            Ok((operation_id, is_new))
         })?;
         let result = self.operations.commit_operation(operation_id).await;
         if result == Err(create_discard_error()) {
             self.storage.records.read(|connection| self.check_return_confirmation(connection, reference))?;
             return Err(create_superseded_error(reference));
         }
-        result
+        result.map(|()| if is_new { transfer.amount } else { Amount::ZERO })
     }
 
     /// Commits the note of the stored return of `reference`, whose deposit may be submitted only if this succeeds.

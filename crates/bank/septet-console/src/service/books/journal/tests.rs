@@ -41,7 +41,9 @@ impl TestJournal {
     fn add_entries(&self, entries: &[BookEntry]) {
         let next_sequence = Sequence(entries[entries.len() - 1].sequence.0 + 1);
         let page = BookPage { entries: entries.into(), next_sequence, ..self.empty_page.clone() };
-        self.run(|journal| journal.add_page(&page, &derive_result_key(BANK))).unwrap();
+        // The first key is the one that the bank is replacing.
+        let result_keys = [ResultSecretKey::from_seed(&[7; 32]), derive_result_key(BANK)];
+        self.run(|journal| journal.add_page(&page, &result_keys)).unwrap();
     }
 
     /// Compares the totals at every time, and the lines of every short period, with books in memory.
@@ -112,9 +114,9 @@ fn stores_no_page_that_contradicts_execution() {
     let entries = vec![generate_entry(&mut StdRng::seed_from_u64(0), 0, 1, 1, 1)];
     let mut page = BookPage { entries, next_sequence: Sequence(1), ..journal.empty_page.clone() };
     page.checkpoint.entry_count = 1;
-    assert!(journal.run(|journal| journal.add_page(&page, &derive_result_key(BANK))).is_err());
+    assert!(journal.run(|journal| journal.add_page(&page, &[derive_result_key(BANK)])).is_err());
     page.issuance[0].deposited = 1_250;
-    journal.run(|journal| journal.add_page(&page, &derive_result_key(BANK))).unwrap();
+    journal.run(|journal| journal.add_page(&page, &[derive_result_key(BANK)])).unwrap();
     assert_eq!(journal.run(|journal| journal.read_state()).unwrap().1.get_supply(), 1_250);
 }
 
@@ -126,7 +128,7 @@ fn stores_no_page_that_contradicts_execution() {
 fn measure_day_of_a_million_movements() {
     const MOVEMENT_COUNT: u64 = 1_000_000;
     let (mut rng, journal) = (StdRng::seed_from_u64(0), TestJournal::new());
-    let result_key = derive_result_key(BANK);
+    let result_keys = [derive_result_key(BANK)];
     for day in [0, 1].map(|number| Day::from_time_ms(number * DAY_MS)) {
         let first_sequence = day.get_number() * MOVEMENT_COUNT;
         let entries = Vec::from_iter((0..MOVEMENT_COUNT).map(|index| {
@@ -140,7 +142,7 @@ fn measure_day_of_a_million_movements() {
                 entries.chunks(12).try_for_each(|entries| {
                     let next_sequence = Sequence(entries[entries.len() - 1].sequence.0 + 1);
                     let page = BookPage { entries: entries.into(), next_sequence, ..journal.empty_page.clone() };
-                    books.add_page(&page, &result_key)
+                    books.add_page(&page, &result_keys)
                 })
             };
             journal.run(add_pages).unwrap();
