@@ -1,7 +1,7 @@
 //! What a process that belongs to no bank, such as a relay, does before it serves.
 
 use crate::{certificate, startup, telemetry};
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use septet_config::{TlsConfig, files};
 use septet_ledger::{CommitteeChain, NetworkFile};
 use std::{convert::Infallible, net::SocketAddr, path::Path, time::Duration};
@@ -11,12 +11,15 @@ const COMMITTEES_FILE: &str = "committees.bin";
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Reads the network file at `path`, and applies the changes that the service in `directory` has saved since.
+///
+/// It ignores a saved file that is damaged or contradicts the network file, as after an all-bank restart that has lost
+/// a change. The service then learns the changes from the banks again.
 pub fn read_service_network(directory: &Path, path: &Path) -> Result<NetworkFile> {
-    let (mut network, saved_path): (NetworkFile, _) = (files::read_json(path)?, directory.join(COMMITTEES_FILE));
-    if saved_path.exists() {
-        let describe_failure = || format!("{} does not match {}; delete it", saved_path.display(), path.display());
-        let committees = CommitteeChain::from_bytes(network.genesis.clone(), &files::read_file(&saved_path)?);
-        network.apply_changes(&committees.with_context(describe_failure)?).with_context(describe_failure)?;
+    let mut network: NetworkFile = files::read_json(path)?;
+    if let Ok(bytes) = files::read_file(&directory.join(COMMITTEES_FILE))
+        && let Ok(committees) = CommitteeChain::from_bytes(network.genesis.clone(), &bytes)
+    {
+        _ = network.apply_changes(&committees);
     }
     Ok(network)
 }
@@ -53,14 +56,15 @@ impl ServiceProcess<'_> {
 
     /// Saves each new result of `get_committees` for [`read_service_network`].
     pub async fn save_committees(&self, get_committees: impl Fn() -> CommitteeChain) -> Infallible {
-        let (mut saved_links, mut has_failed) = (Vec::new(), false);
+        let path = self.directory.join(COMMITTEES_FILE);
+        // An existing file may be one that the start has ignored.
+        let (mut saved_links, mut has_failed) = ((!path.exists()).then(Vec::new), false);
         loop {
             let committees = get_committees();
-            if committees.get_links() != saved_links {
-                let path = self.directory.join(COMMITTEES_FILE);
+            if Some(committees.get_links()) != saved_links.as_deref() {
                 let result = tokio::task::block_in_place(|| files::write_public_file(&path, &committees.to_bytes()));
                 match &result {
-                    Ok(()) => saved_links = committees.get_links().to_vec(),
+                    Ok(()) => saved_links = Some(committees.get_links().to_vec()),
                     Err(error) if !has_failed => tracing::warn!("cannot save the banks' addresses: {error:#}"),
                     Err(_) => {}
                 }

@@ -172,6 +172,7 @@ impl HostConfig {
         if let Some(tls) = &config.tls {
             let host = parsed_url.host_str().unwrap_or_default();
             entry.tls_certificate = Some(create_certificate_if_absent(directory, tls, host, rng)?);
+            septet_http::check_certificate_host(&directory.join(&tls.certificate), host)?;
         }
         files::write_json(&directory.join(DirectoryEntry::FILE_NAME), &DirectoryEntry::Host(entry.clone().into()))?;
         // Written last: its presence marks a complete host.

@@ -107,6 +107,7 @@ impl RelayConfig {
         if let Some(tls) = &config.tls {
             let host = url.host_str().unwrap_or_default();
             entry.tls_certificate = Some(create_certificate_if_absent(directory, tls, host, rng)?);
+            septet_http::check_certificate_host(&directory.join(&tls.certificate), host)?;
         }
         files::write_json(&directory.join(DirectoryEntry::FILE_NAME), &DirectoryEntry::Relay(entry.clone()))?;
         // Written last: its presence marks a complete relay.

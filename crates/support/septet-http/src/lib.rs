@@ -29,7 +29,7 @@ use tokio::{
 use self::{connections::ConnectionTable, service::Service};
 pub use self::{
     connections::{BufferReservation, ConnectionHandle},
-    tls::{TlsIdentity, check_private_key},
+    tls::{TlsIdentity, check_certificate_host, check_private_key},
 };
 
 const LISTEN_BACKLOG: u32 = 4096;

@@ -7,9 +7,10 @@ use tokio_rustls::{
     TlsAcceptor,
     rustls::{
         ServerConfig,
+        client::verify_server_name,
         crypto::aws_lc_rs,
-        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-        server::NoServerSessionStorage,
+        pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+        server::{NoServerSessionStorage, ParsedCertificate},
     },
 };
 use zeroize::Zeroizing;
@@ -70,6 +71,18 @@ fn read_pem_file<T: PemObject>(path: &Path, object_name: &str) -> Result<Vec<T>>
 /// Fails unless the file at `path` has a PEM private key.
 pub fn check_private_key(path: &Path) -> Result<()> {
     read_pem_file::<PrivateKeyDer>(path, "unencrypted PEM private key").map(drop)
+}
+
+/// Fails unless the first PEM certificate at `path` is valid for `host`, which is the host of a URL.
+pub fn check_certificate_host(path: &Path, host: &str) -> Result<()> {
+    let check_name = || {
+        let chain = read_pem_file::<CertificateDer>(path, "PEM certificate")?;
+        let name = ServerName::try_from(host.trim_matches(['[', ']']))?;
+        anyhow::Ok(verify_server_name(&ParsedCertificate::try_from(&chain[0])?, &name)?)
+    };
+    check_name().with_context(|| {
+        format!("{} has no certificate for {host}; move it and its key away to get a new one", path.display())
+    })
 }
 
 /// Ignores certificates above the leaf's issuer, since a client can end the path at a root of its own.

@@ -17,24 +17,54 @@ const END_TAG: u8 = 3;
 const CLEAR_TAG: u8 = 4;
 /// Ends each batch, and names the version of the format.
 const TRAILER: &[u8; 4] = b"FJL\x03";
+/// The tag, the number of entries and the sequence number.
+const BATCH_HEADER_SIZE: usize = 13;
+/// No key of the store is longer.
+const MAX_KEY_SIZE: usize = 64;
 
 fn take_bytes<const SIZE: usize>(bytes: &mut &[u8]) -> Option<[u8; SIZE]> {
     bytes.split_off(..SIZE)?.try_into().ok()
 }
 
-fn skip_entry(bytes: &mut &[u8]) -> Option<()> {
+/// Takes an entry's header, and returns the size of its key and value unless the header contradicts itself.
+fn take_entry_header(bytes: &mut &[u8]) -> Option<usize> {
     match take_bytes(bytes)? {
         [ITEM_TAG] => {
-            // The kind of value, the compression and the keyspace.
-            take_bytes::<10>(bytes)?;
-            let key_size = u16::from_le_bytes(take_bytes(bytes)?);
-            let _value_size = take_bytes::<4>(bytes)?;
-            let stored_size = u32::from_le_bytes(take_bytes(bytes)?);
-            bytes.split_off(..usize::from(key_size) + stored_size as usize).map(drop)
+            let [_value_kind, compression, _keyspace @ ..] = take_bytes::<10>(bytes)?;
+            let key_size = usize::from(u16::from_le_bytes(take_bytes(bytes)?));
+            let value_size = u32::from_le_bytes(take_bytes(bytes)?) as usize;
+            let stored_size = u32::from_le_bytes(take_bytes(bytes)?) as usize;
+            // LZ4 adds less than 1% to a large value that it cannot compress.
+            let is_size_valid =
+                stored_size == value_size || compression != 0 && stored_size <= value_size + value_size / 100;
+            (key_size <= MAX_KEY_SIZE && is_size_valid).then_some(key_size + stored_size)
         }
-        [CLEAR_TAG] => take_bytes::<8>(bytes).map(drop),
+        [CLEAR_TAG] => take_bytes::<8>(bytes).map(|_| 0),
         _ => None,
     }
+}
+
+fn skip_entry(bytes: &mut &[u8]) -> Option<()> {
+    let size = take_entry_header(bytes)?;
+    bytes.split_off(..size).map(drop)
+}
+
+/// Returns the offset at which the entries of the damaged batch at the start of `journal` stop being readable.
+fn find_end_of_entries(journal: &[u8]) -> usize {
+    let mut end = BATCH_HEADER_SIZE;
+    while let Some(mut bytes) = journal.get(end..)
+        && let Some(size) = take_entry_header(&mut bytes)
+    {
+        end = journal.len() - bytes.len() + size;
+    }
+    end
+}
+
+/// Returns whether an intact batch follows the damaged one at the start of `journal`, which is zero after `last_index`.
+fn has_later_batch(journal: &[u8], last_index: usize) -> bool {
+    // A client's message can contain the bytes of a batch.
+    let entries_end = find_end_of_entries(journal);
+    (1..last_index).any(|offset| measure_batch(&journal[offset..]).is_some_and(|size| offset + size > entries_end))
 }
 
 /// Returns the size of the batch at the start of `journal`, if that batch is intact.
@@ -44,9 +74,10 @@ fn measure_batch(journal: &[u8]) -> Option<usize> {
     let _sequence_number = take_bytes::<8>(&mut bytes)?;
     let entries = bytes;
     (0..entry_count).try_for_each(|_| skip_entry(&mut bytes))?;
-    let checksum = xxh3_64(&entries[..entries.len() - bytes.len()]).to_le_bytes();
-    let rest = bytes.strip_prefix(&[END_TAG])?.strip_prefix(&checksum)?.strip_prefix(TRAILER)?;
-    Some(journal.len() - rest.len())
+    let entries = &entries[..entries.len() - bytes.len()];
+    let (checksum, rest) = bytes.strip_prefix(&[END_TAG])?.split_first_chunk()?;
+    let rest = rest.strip_prefix(TRAILER)?;
+    (xxh3_64(entries) == u64::from_le_bytes(*checksum)).then_some(journal.len() - rest.len())
 }
 
 fn check_journal(path: &Path, is_newest: bool) -> Result<()> {
@@ -57,8 +88,7 @@ fn check_journal(path: &Path, is_newest: bool) -> Result<()> {
     }
     // A journal is preallocated.
     let Some(last_index) = journal[intact_size..].iter().rposition(|&byte| byte != 0) else { return Ok(()) };
-    let is_batch_start = |offset| measure_batch(&journal[offset..]).is_some();
-    if !is_newest || (intact_size + 1..intact_size + last_index).any(is_batch_start) {
+    if !is_newest || has_later_batch(&journal[intact_size..], last_index) {
         bail!(
             "the journal is damaged at byte {intact_size}, before confirmed writes; nothing was changed; restore the \
              store's directory from a backup, or move it away to start as after a lost disk"
@@ -103,6 +133,47 @@ mod tests {
         let database = Database::builder(path).worker_threads(1).open().unwrap();
         let keyspace = database.keyspace("messages", KeyspaceCreateOptions::default).unwrap();
         (database, keyspace)
+    }
+
+    /// Returns the journal of one batch for each of `values`.
+    fn create_journal(directory: &Path, values: &[&[u8]]) -> Vec<u8> {
+        let (database, keyspace) = open_database(directory);
+        for value in values {
+            let mut batch = database.batch().durability(Some(PersistMode::SyncData));
+            batch.insert(&keyspace, [1; 24], *value);
+            batch.insert(&keyspace, [2; 32], []);
+            batch.commit().unwrap();
+        }
+        drop((database, keyspace));
+        let mut journal = fs::read(directory.join("0.jnl")).unwrap();
+        journal.truncate(journal.iter().rposition(|&byte| byte != 0).unwrap() + 1);
+        journal
+    }
+
+    #[test]
+    fn takes_no_part_of_a_truncated_value_for_a_later_batch() {
+        let imitation = create_journal(tempfile::tempdir().unwrap().path(), &[b"value"]);
+        // fjall compresses the larger value.
+        for size in [1_000, 5_000] {
+            let random_bytes = Vec::from_iter((0..size).map(|_| rand::random::<u8>()));
+            let value = [&random_bytes[..], &imitation, &random_bytes[..1]].concat();
+            let journal = create_journal(tempfile::tempdir().unwrap().path(), &[&value]);
+            assert_eq!(measure_batch(&journal), Some(journal.len()));
+            for end in journal.len() - 200..journal.len() {
+                assert!(!has_later_batch(&journal[..end], end - 1), "size {size}, end {end}");
+                assert!(!has_later_batch(&[&journal[..end], &[0; 300]].concat(), end - 1), "size {size}, end {end}");
+            }
+        }
+    }
+
+    #[test]
+    fn finds_the_later_batch_after_any_changed_bit() {
+        let journal = create_journal(tempfile::tempdir().unwrap().path(), &[&[7; 100], &[]]);
+        for bit_index in 0..8 * measure_batch(&journal).unwrap() {
+            let mut damaged = journal.clone();
+            damaged[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(has_later_batch(&damaged, damaged.len() - 1), "bit {bit_index}");
+        }
     }
 
     #[test]

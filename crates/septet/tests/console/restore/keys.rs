@@ -373,3 +373,33 @@ async fn signs_no_audit_entry_with_a_key_of_outdated_committees() {
     let auditor = ConsoleClient::new(&provision_auditor(url).unwrap()).unwrap();
     auditor.verify_audit_log().await.unwrap();
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn credits_no_deposit_again_with_only_the_new_result_key_and_no_backup() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    replace_result_key(&mut consoles).await;
+    assert_eq!(make_deposit(&consoles, 1, ("INV-1", account_id, 5)).await, Ok(false));
+    erase_console(&mut consoles);
+    let secrets_path = consoles.devnet.banks[0].path.join("secrets/console");
+    for path in septet_config::SecretStore::list_key_files(&secrets_path).unwrap() {
+        if ["anchor-", "hashing"].iter().any(|prefix| path.file_name().unwrap().to_string_lossy().starts_with(prefix)) {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    consoles.restart_console(1).await;
+    consoles.provision_officers(1);
+    assert_eq!(make_deposit(&consoles, 1, ("INV-1", account_id, 5)).await, Err(ErrorCode::Conflict));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reports_no_unclean_stop_at_a_committee_change() {
+    let mut consoles = Consoles::start().await;
+    replace_result_key(&mut consoles).await;
+    // Only the console of bank 1 was killed.
+    for (bank, expected_count) in [(1, 1), (2, 0)] {
+        let entries = consoles.list_audit_entries(bank).await;
+        let count = entries.iter().filter(|entry| entry.action == UNCLEAN_START_ACTION).count();
+        assert_eq!(count, expected_count, "bank {bank}");
+    }
+}

@@ -36,4 +36,12 @@ impl Banks {
         let own_changes: Vec<_> = changes.filter(|&sequence| sequence > takeover_sequence).collect();
         if own_changes.len() > self.storage.key.count_former_keys() { own_changes[0] } else { takeover_sequence }
     }
+
+    /// Returns the sequence number from which every deposit id derives from a hashing key that this console has.
+    ///
+    /// If it lacks a result key, another machine may have used that one's hashing key at any later time.
+    pub fn get_comparable_deposit_sequence(&self) -> u64 {
+        let takeover_sequence = self.get_takeover_sequence();
+        if self.get_hashing_key_sequence() == takeover_sequence { takeover_sequence } else { i64::MAX as u64 }
+    }
 }

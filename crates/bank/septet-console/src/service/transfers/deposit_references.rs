@@ -251,8 +251,13 @@ impl Transfers {
                    ORDER BY amount = ?2 DESC, created_ms DESC LIMIT 1";
         let prefix = hex::encode(&DEPOSIT_ID_PREFIX[..NUMBER_BYTES.start]);
         let since_ms = get_time_ms().saturating_sub(REENTRY_PERIOD_MS);
-        let values =
-            (&transfer.payee, transfer.amount.to_string(), since_ms, self.banks.get_hashing_key_sequence(), prefix);
+        let values = (
+            &transfer.payee,
+            transfer.amount.to_string(),
+            since_ms,
+            self.banks.get_comparable_deposit_sequence(),
+            prefix,
+        );
         let read_row = |row: &Row<'_>| Ok((row.parse_column::<Amount>("amount")?, row.get("created_ms")?));
         let Some((amount, created_ms)) = query_rows(connection, sql, values, read_row)?.pop() else { return Ok(()) };
         Err(ErrorCode::Conflict.with_message(format_args!(
