@@ -22,6 +22,11 @@ SEPTET_BANK_DIRECTORY=$bank_directory "$script_path" older 3 >/dev/null
 older_names=$(cd older && echo automatic-2020-* | sed -E 's/automatic-2020-01-01T(..)[^ ]*/\1/g')
 [[ $older_names == '05 11' ]] || record_failure "the backups of the hours '$older_names' remain, expected '05 11'"
 
+mkdir -p larger/automatic-2020-01-01T0{1,2,3}0000.000000000Z
+truncate --size 1G larger/automatic-2020-01-01T010000.000000000Z/records.sqlite
+SEPTET_BANK_DIRECTORY=$bank_directory "$script_path" larger 1 >/dev/null
+compgen -G 'larger/*-01T01*' >/dev/null || record_failure 'a backup with more records than the console was removed'
+
 stop_console KILL
 septet console restore "${paths[1]}" >/dev/null || record_failure 'the newest backup cannot be restored'
 start_console
