@@ -31,4 +31,6 @@ executed once. A flag would have let a retried script repeat without limit. A co
 **Cost.** Entering one of `n` orders of an instruction reads the other `n - 1`. An order that shares its instruction is approved after the console has caught up with the ledger.
 Consoles of 0.4.0 cannot decode a deliberate repetition.
 
+**Test.** `executes_random_instructions_once_in_the_order_of_approval` draws every kind of order but a reveal on seven real banks, with repetitions, queues, key replacements and two stopped consoles.
+
 **Limits.** A second scan of the same paper is another document, and only the table of overlaps shows it. Another bank's freeze or disclosure from before 0.5.0 has no stored hash, so it can be entered again, which moves no money.

@@ -13,6 +13,7 @@ mod deposits;
 mod holds;
 mod instructions;
 mod order_decisions;
+mod order_model;
 mod orders;
 mod outages;
 mod payouts;

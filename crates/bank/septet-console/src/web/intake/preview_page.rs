@@ -213,7 +213,9 @@ pub async fn show_preview(
             @if !rows.is_empty() { (render_reported_rows(&intake, label, rows)) }
         }
         @if overlaps.total_count > 0 { h2 { "Overlap with earlier orders" } (render_overlaps(&session, &overlaps)) }
-        @if let Some(summary) = preview.rows.as_ref().filter(|_| preview.target_count > 0) {
+        @if repetition.is_some() {
+            // The earlier order's page has the rows with their outcomes.
+        } @else if let Some(summary) = preview.rows.as_ref().filter(|_| preview.target_count > 0) {
             h2 { "Valid rows" }
             (render_summary(&session, summary))
             (render_download_link(&intake, summary.first_rows.len(), preview.target_count))
