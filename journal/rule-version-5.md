@@ -15,7 +15,8 @@ unfreezes and lifts release. From version 5:
 
 1. A release that names an account of a queued routine hold joins the routine queue. The accounts of an unfreeze are those of its active or queued freeze.
 2. When that queue is due, a release moves to the freeze queue if that restricts one of its accounts. Otherwise it is sequenced in its turn.
-3. The freeze interval is always `freeze_interval_ms`.
+3. A seizure's row is refused as `stale_version` if a lift in either queue names its hold, as it would be after that lift.
+4. The freeze interval is always `freeze_interval_ms`.
 
 ## Argument
 
@@ -33,10 +34,10 @@ meanwhile, because `lifted_in_queue` has its id from the arrival until `lift_fre
 **Every wait is bounded.** A release joins the routine queue only while that has a hold, so within a hold interval, which later arrivals do not extend. It then moves at most once.
 It waits at most one hold interval and one freeze interval. No restriction waits for a release, and releases discard no roots, so wallets see no further invalidation.
 
-**The queue stays bounded.** The rows of lifts count toward its 200,000 (`hold_queue_full`). It has at most one unfreeze for each freeze. The test for a common account uses a set of
-the queued accounts, so it costs the release's accounts times a logarithm. The set is derived when a state is decoded.
+**The queue stays bounded.** Lifts have 200,000 rows of their own (`hold_queue_full`), so they displace no hold. The queue has at most one unfreeze for each freeze. The test for a common account uses a set of
+the queued accounts, so it costs the release's accounts times a logarithm. The set and the count of the lifts' rows are derived when a state is decoded. Rule 3 reads the queued lifts once for each accepted seizure.
 
-**History replays unchanged.** Rule 1 and the end of `queued_hold` for lifts test the version. Without rule 1 the routine queue has no release, so rule 2 does nothing. `lifted_in_queue` was cleared when the
+**History replays unchanged.** Rules 1 and 3 and the end of `queued_hold` for lifts test the version. Without rule 1 the routine queue has no release, so rule 2 does nothing. `lifted_in_queue` was cleared when the
 freeze queue was drained, and now each unfreeze removes its own id. Every drained unfreeze is applied in the same step, so the state after that step is equal, also for version 1's unfreeze of an
 unfreeze. The encoding of the state is unchanged.
 
@@ -44,7 +45,7 @@ unfreeze. The encoding of the state is unchanged.
 interval and forgetting the run, and an overdue freeze queue is sequenced in the next one. A release that version 4 has put into the freeze queue keeps its place, and can pass a routine hold. Under version 4, consoles therefore sign
 and submit no release until such a hold is committed.
 
-**What the rule does not order.** A later restriction can pass a queued release, which only blocks more. Two releases can swap, which releases the same total unless they exceed their hold together. An expiry
+**What the rule does not order.** A later freeze or hold can pass a queued release, which only blocks more. So can the seizure of another hold of the account, whose amount was checked while the lifted hold still ranked. Two releases can swap, which releases the same total unless they exceed their hold together. An expiry
 is part of the earlier hold's order, so it does not wait for a renewal: a renewal within the last ten minutes must be urgent.
 
 ## Options
@@ -57,6 +58,9 @@ is part of the earlier hold's order, so it does not wait for a renewal: a renewa
 | **Queue the release behind the hold** | Chosen |
 
 **Cost.** A release waits for up to ten minutes if one of its accounts has a queued routine hold, and so do all other rows of its order.
+
+**A review** by another model found two faults in the first version, whose argument said that any later restriction "only blocks more". A seizure is irreversible, and it passed a queued lift of its own hold, which rule 3 now prevents.
+Rejecting the whole seizure until the lift is sequenced would refuse the same row, and delay up to 30,000 others. And lifts shared the holds' limit, so they could delay a hold by a whole interval.
 
 ## The freeze interval
 

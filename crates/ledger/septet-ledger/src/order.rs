@@ -219,6 +219,11 @@ impl Order {
         is_restriction.then(|| self.list_affected_accounts()).into_iter().flatten()
     }
 
+    /// Returns the rows of a lift of holds, and none for another kind.
+    pub(crate) fn get_lift_rows(&self) -> &[LiftRow] {
+        if let OrderAction::LiftHold { rows } = &self.action { rows } else { &[] }
+    }
+
     /// Returns the targets and recipients of a reveal or identify order.
     pub fn get_disclosure(&self) -> Option<&Disclosure> {
         match &self.action {

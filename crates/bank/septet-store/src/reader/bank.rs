@@ -120,7 +120,7 @@ impl Answer for ListOrders {
 
 impl Answer for ListQueuedOrders {
     fn compute_answer(self, view: &CertifiedView) -> ReadResult<Self::Output> {
-        Ok(view.state.list_queued_orders())
+        Ok(view.state.list_queued_orders().map(|(order_id, _)| order_id).collect())
     }
 }
 

@@ -97,8 +97,8 @@ impl FreezeState {
         self.orders.queue.contains_key(order_id)
     }
 
-    pub(super) fn list_queued_orders(&self) -> impl Iterator<Item = OrderId> {
-        self.orders.queue.keys().copied()
+    pub(super) fn list_queued_orders(&self) -> impl Iterator<Item = (OrderId, &Order)> {
+        self.orders.queue.iter().map(|(&order_id, (_, order))| (order_id, &order.content))
     }
 
     /// Returns the accounts that `order` releases. Those of an unfreeze are the accounts of its active or queued freeze.

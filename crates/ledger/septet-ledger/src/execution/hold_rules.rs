@@ -7,7 +7,7 @@ use crate::{
     RuleVersion, SeizureRow,
 };
 use septet_crypto::{AccountId, Amount, OrderId, hash_value};
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 /// Most holds that expire in one block. The others follow in the next blocks.
 const MAX_BLOCK_EXPIRIES: usize = 2_048;
@@ -19,8 +19,18 @@ impl LedgerState {
     }
 
     /// Lists the orders that have been queued, and not sequenced yet.
-    pub fn list_queued_orders(&self) -> Vec<OrderId> {
-        self.freezes.list_queued_orders().chain(self.extension.holds.list_queued_orders()).collect()
+    pub fn list_queued_orders(&self) -> impl Iterator<Item = (OrderId, &Order)> {
+        self.freezes.list_queued_orders().chain(self.extension.holds.list_queued_orders())
+    }
+
+    /// From version 5, returns the holds of `rows` that a queued lift names.
+    fn select_lifted_holds(&self, rows: &[SeizureRow]) -> BTreeSet<(HoldId, AccountId)> {
+        if self.get_rule_version() < RuleVersion::V5 {
+            return BTreeSet::new();
+        }
+        let seized_holds = BTreeSet::from_iter(rows.iter().map(|row| (row.hold_id, row.account)));
+        let lift_rows = self.list_queued_orders().flat_map(|(_, order)| order.get_lift_rows());
+        lift_rows.map(|row| (row.hold_id, row.account)).filter(|hold| seized_holds.contains(hold)).collect()
     }
 
     /// Rejects a lift or seizure that would be sequenced before one of its holds. It can be submitted again.
@@ -87,7 +97,10 @@ impl LedgerState {
     ) -> Vec<OrderEffect> {
         let (sequence, time_ms, initial) =
             (self.get_next_sequence(), self.checkpoint.time_ms, self.extension.holds.clone());
+        let lifted_holds = self.select_lifted_holds(rows);
         let seize_hold = |row: &SeizureRow| {
+            // No order undoes a seizure, so it must not pass the lift, which would have changed the account's version.
+            require(!lifted_holds.contains(&(row.hold_id, row.account)), RowRefusal::StaleVersion)?;
             let result = self.extension.holds.seize_hold(row, &initial, sequence, time_ms);
             result.inspect(|_| self.publish_amounts(row.account))
         };

@@ -4,7 +4,7 @@
 
 use super::state::require;
 use crate::{
-    ApprovedOrder, HoldId, HoldRow, InquiryId, LiftRow, OrderKind, Rejection, RowRefusal, SeizureRow, Sequence,
+    ApprovedOrder, HoldId, HoldRow, InquiryId, LiftRow, Order, OrderKind, Rejection, RowRefusal, SeizureRow, Sequence,
     view::{AccountHolds, ActiveHold, HoldTotals},
 };
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -16,7 +16,7 @@ use std::{collections::BTreeSet, io, sync::Arc};
 pub const MAX_ACCOUNT_HOLDS: usize = 256;
 /// Most held accounts in one shard of the freeze tree.
 pub const MAX_SHARD_HOLDS: u32 = 1 << 16;
-/// Most rows of routine holds, and of the lifts behind them, that wait. One block sequences them all.
+/// Most rows of routine holds that wait, and most rows of the lifts behind them. One block sequences them all.
 pub const MAX_QUEUED_HOLD_ROWS: u64 = 200_000;
 
 /// Holds, seizures and the routine holds that wait.
@@ -31,6 +31,8 @@ pub struct HoldState {
     queue: RedBlackTreeMapSync<OrderId, (u64, Arc<ApprovedOrder>)>,
     /// The accounts that `queue` restricts.
     queued_accounts: RedBlackTreeSetSync<AccountId>,
+    /// The number of rows of the lifts in `queue`.
+    queued_lift_row_count: u64,
     /// The `history_hash` of each hold and balance order.
     inquiries: RedBlackTreeMapSync<Sequence, Digest>,
     counters: HoldCounters,
@@ -53,6 +55,7 @@ impl Default for HoldState {
             shard_counts: Arc::new([0; FREEZE_SHARD_COUNT]),
             queue: RedBlackTreeMapSync::new_sync(),
             queued_accounts: RedBlackTreeSetSync::new_sync(),
+            queued_lift_row_count: 0,
             inquiries: RedBlackTreeMapSync::new_sync(),
             counters: HoldCounters::default(),
         }
@@ -87,8 +90,8 @@ impl HoldState {
         self.queue.contains_key(order_id)
     }
 
-    pub(super) fn list_queued_orders(&self) -> impl Iterator<Item = OrderId> {
-        self.queue.keys().copied()
+    pub(super) fn list_queued_orders(&self) -> impl Iterator<Item = (OrderId, &Order)> {
+        self.queue.iter().map(|(&order_id, (_, order))| (order_id, &order.content))
     }
 
     /// Returns whether a queued routine hold names any of `accounts`.
@@ -105,13 +108,18 @@ impl HoldState {
         self.counters.routine_time_ms = Some(time_ms);
     }
 
-    /// An unfreeze has no rows and always fits. The queue has at most one for each freeze.
+    /// Holds and lifts each have their own limit. An unfreeze always fits, and the queue has at most one for each freeze.
     pub(super) fn enqueue_order(&mut self, order_id: OrderId, order: &ApprovedOrder) -> Result<(), Rejection> {
-        let has_rows = order.content.get_kind() != OrderKind::Unfreeze;
-        let row_count =
-            self.counters.queued_row_count + if has_rows { order.content.count_targets() as u64 } else { 0 };
-        require(row_count <= MAX_QUEUED_HOLD_ROWS, Rejection::HoldQueueFull)?;
-        self.counters.queued_row_count = row_count;
+        let counter = match order.content.get_kind() {
+            OrderKind::Hold => Some(&mut self.counters.queued_row_count),
+            OrderKind::LiftHold => Some(&mut self.queued_lift_row_count),
+            _ => None,
+        };
+        if let Some(counter) = counter {
+            let row_count = *counter + order.content.count_targets() as u64;
+            require(row_count <= MAX_QUEUED_HOLD_ROWS, Rejection::HoldQueueFull)?;
+            *counter = row_count;
+        }
         order.content.list_restricted_accounts().for_each(|&account| self.queued_accounts.insert_mut(account));
         self.queue.insert_mut(order_id, (self.queue.size() as u64, Arc::new(order.clone())));
         Ok(())
@@ -122,7 +130,7 @@ impl HoldState {
         if self.queue.is_empty() || self.is_within_interval(time_ms, interval_ms) {
             return Vec::new();
         }
-        self.counters.queued_row_count = 0;
+        (self.counters.queued_row_count, self.queued_lift_row_count) = (0, 0);
         self.queued_accounts = RedBlackTreeSetSync::new_sync();
         let queue = std::mem::replace(&mut self.queue, RedBlackTreeMapSync::new_sync());
         let mut orders = Vec::from_iter(&queue);
@@ -261,6 +269,8 @@ impl BorshDeserialize for HoldState {
             Self { queue: queue.into_iter().collect(), inquiries: inquiries.into_iter().collect(), ..Self::default() };
         state.queued_accounts =
             state.queue.values().flat_map(|(_, order)| order.content.list_restricted_accounts()).copied().collect();
+        state.queued_lift_row_count =
+            state.list_queued_orders().map(|(_, order)| order.get_lift_rows().len() as u64).sum();
         for (account, holds) in accounts {
             for hold in &holds.holds {
                 hold.expiry_ms.inspect(|&expiry_ms| state.expiries.insert_mut((expiry_ms, account, hold.id)));

@@ -263,8 +263,14 @@ fn bounds_the_queue_of_routine_holds() {
         bank.commit_block(1, (1..=9).map(|amount| create_hold(&bank, false, rows(amount))).collect()).outcomes;
     assert_eq!(outcomes[7..], [Outcome::Queued, Outcome::Rejected(Rejection::HoldQueueFull)]);
 
-    // A lift counts toward that limit, and an unfreeze does not.
+    // Lifts have the same limit for themselves, also after a restart, and an unfreeze has none.
     let hold_id = get_holds(&bank, derive_account(1)).holds[0].id;
+    let create_row = |row_index| create_lift_row(derive_account(1), HoldId { row_index, ..hold_id }, None);
+    for _ in 0..8 {
+        let lift = approve_action(&bank, OrderAction::LiftHold { rows: (0..25_000).map(create_row).collect() });
+        assert_eq!(bank.submit_operation(&lift), Outcome::Queued);
+    }
+    let mut bank = bank.restart_copy();
     bank.assert_rejected(&create_lift(&bank, derive_account(1), hold_id, None), Rejection::HoldQueueFull);
     let freeze = bank.create_freeze(1, [1]);
     bank.assert_accepted(&freeze);
@@ -293,6 +299,16 @@ fn never_releases_an_account_between_a_freeze_and_a_hold() {
     let payment = create_operation(&bank, 1, |_| {});
     bank.assert_accepted(&bank.create_freeze(3, [1]));
     bank.assert_rejected(&payment, Rejection::StaleFreezeRoot);
+}
+
+#[test]
+fn refuses_only_the_row_of_a_seizure_whose_lift_waits_for_a_freeze() {
+    let (mut bank, account) = (create_bank(), derive_account(1));
+    let ids = [5, 7].map(|amount| commit_hold(&mut bank, create_hold_row(account, amount)));
+    let orders = vec![bank.create_freeze(1, [1]), create_lift(&bank, account, ids[0], Some(1))];
+    assert_eq!(bank.commit_block(1, orders).outcomes, [Outcome::Queued; 2]);
+    let seizure = create_seizure(&bank, account, &[(ids[0], 5), (ids[1], 7)]);
+    assert_eq!(commit_rows(&mut bank, &seizure), [Err(RowRefusal::StaleVersion), Ok(7)]);
 }
 
 #[test]

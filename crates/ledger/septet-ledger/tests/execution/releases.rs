@@ -221,3 +221,39 @@ fn ends_random_orders_as_their_execution_in_order_of_arrival_does() {
     }
     assert!(queued_unfreeze_count > 0, "no unfreeze was queued");
 }
+
+#[test]
+fn seizes_no_hold_whose_lift_is_queued() {
+    for (rule_version, is_lift_queued) in [(RuleVersion::V4, false), (RuleVersion::V5, false), (RuleVersion::V5, true)]
+    {
+        let (mut bank, [_, hold]) = create_restricted_bank(rule_version);
+        bank.assert_accepted(&bank.create_registration(crate::holds::COURT));
+        let holds = bank.get_state().extension.holds.get_account(&derive_account(2)).unwrap().clone();
+        if is_lift_queued || rule_version == RuleVersion::V4 {
+            assert_eq!(bank.submit_operation(&create_hold(&bank, false, 2, 1)), Outcome::Queued);
+        }
+        assert_eq!(bank.submit_operation(&create_lift(&bank, 2, &hold)) == Outcome::Queued, is_lift_queued);
+        let rows = vec![create_seizure_row(derive_account(2), holds.holds[0].id, holds.version, 5)];
+        let action = crate::holds::create_seizure_action(&bank, crate::holds::COURT, holds.held_since, rows);
+        bank.submit_operation(&approve_action(&bank, action));
+        bank.commit_block(HOLD_INTERVAL_MS, Vec::new());
+        assert_eq!(bank.get_state().extension.holds.get_totals().seized, 0, "{rule_version:?}, {is_lift_queued}");
+    }
+}
+
+#[test]
+fn refuses_no_routine_hold_because_of_queued_lifts() {
+    for rule_version in [RuleVersion::V4, RuleVersion::V5] {
+        let (mut bank, [_, hold]) = create_restricted_bank(rule_version);
+        assert_eq!(bank.submit_operation(&create_hold(&bank, false, 2, 1)), Outcome::Queued);
+        let order_id = bank.compute_order_id(&hold);
+        for _ in 0..7 {
+            let create_row = |row_index| create_lift_row(derive_account(2), HoldId { order_id, row_index }, None);
+            let rows = (0..25_000).map(create_row).collect();
+            bank.submit_operation(&approve_action(&bank, OrderAction::LiftHold { rows }));
+        }
+        let rows = vec![create_hold_row(derive_account(3), 1); 25_000];
+        let order = approve_action(&bank, OrderAction::Hold { is_urgent: false, rows });
+        assert_eq!(bank.submit_operation(&order), Outcome::Queued, "{rule_version:?}");
+    }
+}
