@@ -8,6 +8,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlparse
 
 import pytest
 from playwright.sync_api import Page, expect
@@ -131,7 +132,7 @@ def test_holds_and_seizes_an_amount(consoles: Consoles, network: Network, accoun
     page = consoles.open_page(1, "maker", f"/holds?search={debtor}")
     expect_text(page, "What it has caught needs a balance order")
     expect(page.get_by_role("link", name="Seize", exact=True)).to_have_count(0)
-    check_balance(consoles, debtor, "EN-2027-0001")
+    balance_path = urlparse(check_balance(consoles, debtor, "EN-2027-0001").url).path
     page = consoles.open_page(1, "maker", f"{hold_path}/report")
     check_page(page, "hold-report", "Caught 300.00\xa0EUR")
 
@@ -160,6 +161,17 @@ def test_holds_and_seizes_an_amount(consoles: Consoles, network: Network, accoun
     click_button(page, "Preview")
     verify_evidence(commit_order(consoles, send_to_checker(page)), network, 15_000)
     expect_text(consoles.open_page(1, "maker", f"/holds?search={debtor}"), "Holds 50.00\xa0EUR")
+
+    page = start_order_on_hold(consoles, debtor, "Lift", "EN-2027-0005")
+    fill_form(page, {"Amount": "all"})
+    click_button(page, "Preview")
+    commit_order(consoles, send_to_checker(page))
+    page = consoles.open_page(1, "maker", f"{hold_path}/report")
+    check_page(page, "ended-hold-report", "The hold ended at")
+    expect_text(page, "It had caught 0.00\xa0EUR")
+    expect_text(page, "Seizures took 300.00\xa0EUR")
+    page = consoles.open_page(1, "maker", f"{balance_path}/report")
+    expect(page.get_by_role("row").filter(has_text=debtor).first).to_contain_text("300.00\xa0EUR")
 
 
 def expect_repetition(page: Page, order_path: str, expected_text: str) -> None:

@@ -108,6 +108,19 @@ pub struct RowResult {
     pub row: OrderRow,
     /// The present state of the hold that an applied row has placed, while that hold is active.
     pub hold: Option<HoldState>,
+    /// What has become of that hold, once it has ended.
+    pub ended_hold: Option<EndedHold>,
+}
+
+/// A hold that has expired, or that lifts and seizures have used up.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct EndedHold {
+    /// When it ended, unless this console has not recorded the last order yet.
+    pub end_ms: Option<u64>,
+    /// What seizures have taken of it. It can lack the last one while `end_ms` is absent.
+    pub seized_amount: Amount,
+    /// What it had caught at the last balance order that this bank has decrypted, if the officer may read results.
+    pub caught: Option<CaughtAmount>,
 }
 
 /// Selects active holds by exactly one of its fields.

@@ -28,6 +28,7 @@ pub(super) const RECORDS_STEPS: &[&str] = &[
     // After release 0.4.0.
     include_str!("schema/records_order_facts.sql"),
     include_str!("schema/records_payout_files.sql"),
+    include_str!("schema/records_caught_amounts.sql"),
 ];
 
 /// The steps of `content.sqlite`.

@@ -169,8 +169,7 @@ impl StatementBundle {
             }
         };
         let mut statement = Statement::decrypt((scope, order.get_entry().time_ms), &self.trace, balances, &secrets)?;
-        if balance_attesting_banks.as_ref().is_some_and(|banks| banks.len() <= MAX_FAULTY_BANKS) && !balances.is_empty()
-        {
+        if self.balances.is_unconfirmed() {
             statement.accounts.iter_mut().for_each(|account| account.has_confirmed_balances = false);
         }
         Ok(VerifiedStatement {
@@ -248,6 +247,11 @@ impl StatementBundle {
 }
 
 impl BalanceProof {
+    /// Returns whether faulty banks alone could have signed the balances.
+    pub fn is_unconfirmed(&self) -> bool {
+        matches!(self, Self::Banks(balances, signatures) if !balances.is_empty() && signatures.len() <= MAX_FAULTY_BANKS)
+    }
+
     /// Returns whether a bundle with this proof has valid shares of the chunk `id`.
     pub(super) fn needs_shares(&self, id: TraceChunkId) -> bool {
         matches!(self, Self::Shares) || matches!(id, TraceChunkId::Escrows(_))

@@ -20,7 +20,7 @@ use septet_ledger::{
 };
 use tokio::time::{Instant, timeout_at};
 
-use super::Holds;
+use super::{Holds, history::insert_caught_amount};
 use crate::{
     Result,
     model::{CaughtAmount, HoldState},
@@ -54,6 +54,7 @@ pub(crate) fn discard_balances(connection: &Connection, first_sequence: u64) -> 
     let sql = "DELETE FROM balance_inquiries WHERE order_id IN (SELECT order_id FROM orders WHERE sequence ISNULL)";
     connection.execute(sql, ())?;
     connection.execute("UPDATE balance_inquiries SET balance = NULL WHERE sequence >= ?", [first_sequence])?;
+    connection.execute("DELETE FROM caught_amounts WHERE sequence >= ?", [first_sequence])?;
     Ok(connection.execute("DELETE FROM checked_seizures", ()).map(drop)?)
 }
 
@@ -223,12 +224,27 @@ impl Holds {
         for chunk in accounts.chunks(ACCOUNTS_PER_COLLECTION) {
             let (context, chunk) = (self.tasks.context.child("collector"), chunk.iter().copied().collect());
             let balances = collector.collect_balances(&context, order_id, &chunk, &submit_blame).await?;
+            let mut held_accounts = self.query_holds(chunk).await?;
             self.storage.records.write(|connection| {
                 let sql = "UPDATE balance_inquiries SET balance = ?, is_requested = FALSE
                            WHERE account_id = ? AND sequence = ? AND order_id = ?";
                 for (account, sum) in &balances.sums {
                     let values = (sum.0.to_string(), encode(account), balances.sequence.0, order_id.to_string());
                     connection.prepare_cached(sql)?.execute(values)?;
+                }
+                for (account, held) in &mut held_accounts {
+                    held.limit_inquiries(balances.sequence);
+                    held.read_inquiry(connection, &self.directory, account)?;
+                    for hold in &held.holds.holds {
+                        if let Some(CaughtAmount::Known { amount, time_ms }) = held.find_caught_amount(&hold.id) {
+                            insert_caught_amount(
+                                connection,
+                                (account, &hold.id),
+                                (balances.sequence, time_ms),
+                                amount,
+                            )?;
+                        }
+                    }
                 }
                 Ok(())
             })?;

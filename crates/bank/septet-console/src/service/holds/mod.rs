@@ -2,6 +2,7 @@
 
 mod approval;
 mod balances;
+mod history;
 mod instructions;
 mod intake;
 mod rows;

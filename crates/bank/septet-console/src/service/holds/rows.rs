@@ -18,8 +18,8 @@ use crate::{
     error::require,
     matching::SearchPattern,
     model::{
-        CaughtAmount, HoldFilter, HoldState, HoldTerms, OrderRecord, OrderRow, Page, PageQuery, RowResult, RowStatus,
-        RowSummary, RowTotals, has_rows,
+        CaughtAmount, EndedHold, HoldFilter, HoldState, HoldTerms, OrderRecord, OrderRow, Page, PageQuery, RowResult,
+        RowStatus, RowSummary, RowTotals, has_rows,
     },
     service::{Officer, Permission, order_store::load_order, orders::select_accounts, to_ledger_error},
     storage::RowExt as _,
@@ -105,6 +105,18 @@ impl Holds {
         Ok((stored.terms, rows))
     }
 
+    /// Returns the rows that the ledger has applied, which are public.
+    pub(super) async fn load_applied_rows(&self, order: &OrderRecord) -> Result<Vec<OrderRow>> {
+        let committed = self.ledger.query_ledger(GetOrder(order.order_id)).await?;
+        let outcomes = self.ledger.query_ledger(GetOrderOutcomes(order.order_id)).await?;
+        let (committed, outcomes) =
+            committed.zip(outcomes).ok_or_else(|| to_ledger_error("it lacks a committed order"))?;
+        let mut rows = Vec::from_iter(list_order_rows(&committed.order.content).into_iter().map(|(row, _)| row));
+        OrderRow::apply_outcomes(&mut rows, &outcomes.outcomes);
+        rows.retain(|row| row.status == RowStatus::Applied);
+        Ok(rows)
+    }
+
     pub async fn summarize_rows(&self, officer: &Officer, order: &OrderRecord) -> Result<RowSummary> {
         let (terms, rows) = self.load_rows(officer, order).await?;
         let totals = RowTotals::from_rows(&rows);
@@ -120,14 +132,20 @@ impl Holds {
         timeout: Duration,
     ) -> Result<Vec<RowResult>> {
         let placed_rows = rows.iter().filter(|row| kind == OrderKind::Hold && row.status == RowStatus::Applied);
-        let mut accounts = self.query_holds(placed_rows.filter_map(|row| row.account).collect()).await?;
+        let mut accounts = self.query_holds(placed_rows.clone().filter_map(|row| row.account).collect()).await?;
         let can_view_caught = officer.has_permission(Permission::ViewResults);
         if can_view_caught {
             self.add_balances(&mut accounts, timeout).await?;
         }
         let states = accounts.iter().flat_map(|(&account, held)| held.list_states(account, can_view_caught));
         let mut states: HashMap<_, _> = states.map(|state| (state.hold_id, state)).collect();
-        let add_state = |row: OrderRow| RowResult { hold: row.hold_id.and_then(|id| states.remove(&id)), row };
+        let ended_rows = placed_rows.filter(|row| row.hold_id.is_some_and(|id| !states.contains_key(&id)));
+        let mut ended_holds = self.describe_ended_holds(officer, ended_rows.collect()).await?;
+        let add_state = |row: OrderRow| RowResult {
+            hold: row.hold_id.and_then(|id| states.remove(&id)),
+            ended_hold: row.hold_id.and_then(|id| ended_holds.remove(&id)),
+            row,
+        };
         Ok(rows.into_iter().map(add_state).collect())
     }
 
@@ -199,16 +217,25 @@ impl Holds {
         let (_, rows) = self.load_rows(officer, order).await?;
         let results = self.add_states(officer, (order.kind, rows), MAX_BALANCE_WAIT).await?;
         let (currency, is_hold) = (&self.genesis.currency, order.kind == OrderKind::Hold);
-        let state_names: &[&str] =
-            if is_hold { &["Remaining amount", "Caught amount", "Caught as of (UTC)"] } else { &[] };
+        let state_names: &[&str] = if is_hold {
+            &[
+                "Remaining amount",
+                "Caught amount",
+                "Caught as of (UTC)",
+                "Seized amount of an ended hold",
+                "Ended (UTC)",
+            ]
+        } else {
+            &[]
+        };
         let header = [OrderRow::COLUMN_NAMES, state_names].concat();
-        let rows = results.iter().map(|RowResult { row, hold }| {
+        let rows = results.iter().map(|RowResult { row, hold, ended_hold }| {
             let mut cells = row.to_cells(currency);
             if is_hold && row.status == RowStatus::Applied {
                 let remaining_amount = hold.as_ref().map(|hold| hold.remaining_amount).unwrap_or_default();
                 cells.push(Cell::Number(currency.format_number(remaining_amount)));
             }
-            match hold.as_ref().and_then(|hold| hold.caught) {
+            match hold.as_ref().and_then(|hold| hold.caught).or(ended_hold.and_then(|hold| hold.caught)) {
                 Some(CaughtAmount::Known { amount, time_ms }) => cells.extend([
                     Cell::Number(currency.format_number(amount)),
                     Cell::Text(septet_evidence::format_time(time_ms)),
@@ -216,6 +243,11 @@ impl Holds {
                 Some(CaughtAmount::Pending) => cells.push(Cell::from_text("being decrypted")),
                 Some(CaughtAmount::Outdated) => cells.push(Cell::from_text("needs a balance order")),
                 None => {}
+            }
+            if let Some(EndedHold { end_ms: Some(end_ms), seized_amount, .. }) = *ended_hold {
+                cells.resize(header.len() - 2, Cell::from_text(""));
+                cells.push(Cell::Number(currency.format_number(seized_amount)));
+                cells.push(Cell::Text(septet_evidence::format_time(end_ms)));
             }
             cells.resize(header.len(), Cell::from_text(""));
             cells

@@ -68,6 +68,10 @@ impl Results {
             }
             OrderFile::Csv => ("result.csv", CSV_TYPE, wrap_bytes(self.export_rows(&order, file)?)),
             OrderFile::Xlsx => ("result.xlsx", XLSX_TYPE, wrap_bytes(self.export_rows(&order, file)?)),
+            OrderFile::Evidence if order.kind == OrderKind::Statement => {
+                self.confirm_balances(&order).await?;
+                ("evidence.bin", BINARY_TYPE, wrap_bytes(self.load_statement_bundle(&order)?))
+            }
             OrderFile::Evidence => ("evidence.bin", BINARY_TYPE, self.export_evidence(&order)?),
             OrderFile::CourtPackage => {
                 let (write_content, silent_banks) = self.export_court_package(officer, &order).await?;
@@ -124,9 +128,6 @@ impl Results {
     }
 
     fn export_evidence(self: &Arc<Self>, order: &OrderRecord) -> Result<WriteContent> {
-        if order.kind == OrderKind::Statement {
-            return self.load_statement_bundle(order).map(wrap_bytes);
-        }
         if order.kind == OrderKind::FindPerson {
             return Ok(wrap_bytes(self.load_person_bundle(order)?.to_bytes()));
         }

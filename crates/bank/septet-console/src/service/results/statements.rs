@@ -5,7 +5,7 @@ use std::{io, sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use commonware_runtime::Supervisor as _;
 use parking_lot::Mutex;
-use septet_crypto::{AccountId, BANK_COUNT, BankId, OrderId};
+use septet_crypto::{AccountId, BANK_COUNT, BankId, MAX_FAULTY_BANKS, OrderId};
 use septet_evidence::{
     CollectedStatement, Recipient, Statement, StatementBundle, TooManyOperations, VerifiedStatement,
 };
@@ -24,6 +24,8 @@ use crate::{
 
 /// An officer waits for a court's package, so its collection fails after this time.
 const COURT_TIMEOUT: Duration = Duration::from_secs(300);
+/// The download of an evidence bundle waits this long for further attestations of its balances.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// A statement with the banks that attest its operations.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -138,6 +140,19 @@ impl Results {
             }
             StoredStatement::Version2(result) => Ok(result),
         }
+    }
+
+    /// Collects a statement again if too few recipients have attested its balances, and enough are reachable now.
+    pub(super) async fn confirm_balances(self: &Arc<Self>, order: &OrderRecord) -> Result<()> {
+        let bundle = self.load_statement_bundle(order)?;
+        let is_unconfirmed = block_in_place(|| StatementBundle::from_bytes(&bundle))?.balances.is_unconfirmed();
+        let recipients = order.recipients.iter().flat_map(|recipients| &recipients.banks);
+        let reachable_count = recipients.filter(|bank| self.ledger.custodians[bank.to_index()].is_connected()).count();
+        if is_unconfirmed && reachable_count > MAX_FAULTY_BANKS && self.check_custodian_quorum().is_ok() {
+            // The stored bundle stays if this fails.
+            _ = tokio::time::timeout(CONFIRMATION_TIMEOUT, self.collect_statement(order.order_id)).await;
+        }
+        Ok(())
     }
 
     pub(super) fn load_statement_bundle(self: &Arc<Self>, order: &OrderRecord) -> Result<Vec<u8>> {

@@ -45,7 +45,7 @@ async fn show_rows(session: Session, Path(order_id): Path<OrderId>, Query(query)
         (render_search(&query, "Account, case, or a status such as refused", html! {}))
         div #rows data-live="slow" {
             (render_paged_table(&session, (&query, &page), "The order has no rows.", &headings, |result| {
-                render_row(&session, order.kind, &result.row, order.sequence.map(|_| result.hold.as_ref()))
+                render_row(&session, order.kind, &result.row, order.sequence.map(|_| result))
             }))
         }
     };

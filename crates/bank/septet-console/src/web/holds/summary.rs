@@ -3,10 +3,11 @@
 use maud::{Markup, html};
 use septet_ledger::{OrderKind, TargetLabel};
 
-use super::tables::{HOLD_HEADINGS, list_row_headings, render_hold, render_row};
+use super::tables::{HOLD_HEADINGS, list_row_headings, render_caught_amount, render_hold, render_row};
 use crate::{
     Result,
     model::{HoldFilter, HoldTerms, OrderRecord, PageQuery, RowSummary},
+    service::Permission,
     time::format_time_with_seconds,
     web::{
         components::{format_count, format_money, group_digits, render_statistic, render_table},
@@ -31,7 +32,7 @@ pub fn describe_effect(order: &OrderRecord) -> String {
             return format!("The ledger refused every row at {time}, so the order has no effect.");
         }
         OrderKind::Hold => format!(
-            "The holds took effect at {time}. After ledger entry {}, no bank accepts a payment of held money.",
+            "The holds took effect at {time}. After ledger entry {}, no bank accepts a payment of held money while its hold lasts.",
             order.sequence.unwrap_or(0)
         ),
         OrderKind::LiftHold => format!("The amounts were released at {time}."),
@@ -93,7 +94,12 @@ pub async fn render_report(session: &Session, order: &OrderRecord, query: &PageQ
         let page =
             holds.list_holds(officer, HoldFilter { account: None, order_id: Some(order.order_id) }, query).await?;
         let title = "Active holds on the accounts";
+        let can_view_caught = officer.has_permission(Permission::ViewResults);
+        let caught = can_view_caught.then(|| holds.list_caught_amounts(officer, order, query)).transpose()?;
         return Ok(html! {
+            @if let Some(caught) = caught.filter(|caught| caught.total_count > 0) {
+                (render_excerpt("Caught at this order", &["Account and hold", ">Caught"], &caught.items, caught.total_count, |item| render_caught_amount(session, item)))
+            }
             (render_excerpt(title, HOLD_HEADINGS, &page.items, page.total_count, |hold| render_hold(session, hold)))
             (caught_note)
         });
@@ -105,7 +111,7 @@ pub async fn render_report(session: &Session, order: &OrderRecord, query: &PageQ
         p.notice.warning[count_omitted_rows(order) > 0] { (describe_effect(order)) }
         (render_totals(session, &summary))
         (render_excerpt("Rows", &list_row_headings(order.kind, true), &page.items, page.total_count, |result| {
-            render_row(session, order.kind, &result.row, Some(result.hold.as_ref()))
+            render_row(session, order.kind, &result.row, Some(result))
         }))
         @if order.kind == OrderKind::Hold { (caught_note) }
     })

@@ -1,11 +1,11 @@
 //! The cells of rows and of active holds.
 
 use maud::{Markup, html};
-use septet_crypto::Amount;
+use septet_crypto::{AccountId, Amount};
 use septet_ledger::{HoldId, OrderKind};
 
 use crate::{
-    model::{CaughtAmount, HoldState, OrderRow, RowStatus},
+    model::{CaughtAmount, EndedHold, HoldState, OrderRow, RowResult, RowStatus},
     service::Permission,
     time::format_time,
     web::{
@@ -70,13 +70,31 @@ pub(super) fn render_hold(session: &Session, hold: &HoldState) -> Markup {
     }
 }
 
-/// `hold` is present if the table has the column of present states, and its content if the row's hold is active.
-pub(super) fn render_row(
+fn render_ended_hold(session: &Session, hold: &EndedHold) -> Markup {
+    html! {
+        @match hold.end_ms {
+            Some(end_ms) => { "The hold ended at " (format_time(end_ms)) "." }
+            None => "The hold has ended.",
+        }
+        @if let Some(CaughtAmount::Known { amount, time_ms }) = hold.caught {
+            small { "It had caught " (format_amount(session, amount)) " as of " (format_time(time_ms)) "." }
+        }
+        @if hold.end_ms.is_some() { small { "Seizures took " (format_amount(session, hold.seized_amount)) "." } }
+    }
+}
+
+pub(super) fn render_caught_amount(
     session: &Session,
-    kind: OrderKind,
-    row: &OrderRow,
-    hold: Option<Option<&HoldState>>,
+    (account, hold_id, caught): &(AccountId, HoldId, CaughtAmount),
 ) -> Markup {
+    html! {
+        td { code { (account) } (render_hold_id(*hold_id)) }
+        td.number { @if let CaughtAmount::Known { amount, .. } = caught { (format_amount(session, *amount)) } }
+    }
+}
+
+/// `result` is present if the table has the column of present states.
+pub(super) fn render_row(session: &Session, kind: OrderKind, row: &OrderRow, result: Option<&RowResult>) -> Markup {
     let (class, label) = match row.status {
         RowStatus::Pending => ("neutral", "No effect yet"),
         RowStatus::Applied => ("success", "Applied"),
@@ -103,11 +121,9 @@ pub(super) fn render_row(
             (render_terms(row.priority, row.expiry_ms))
         }
         td { (render_badge(class, label)) @if let Some(cause) = &row.cause { small { (capitalize(cause)) "." } } }
-        @if let Some(hold) = hold.filter(|_| kind == OrderKind::Hold) { td {
-            @match hold {
-                Some(hold) => (render_state(session, hold)),
-                None => { @if row.status == RowStatus::Applied { "The hold has ended." } }
-            }
+        @if let Some(result) = result.filter(|_| kind == OrderKind::Hold) { td {
+            @if let Some(hold) = &result.hold { (render_state(session, hold)) }
+            @if let Some(hold) = &result.ended_hold { (render_ended_hold(session, hold)) }
         } }
     }
 }
