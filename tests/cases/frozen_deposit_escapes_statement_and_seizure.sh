@@ -29,4 +29,9 @@ run_order 1 maker result "$statement_id" | tee statement.txt
 grep -qE 'at least 0.00 EUR +at least 1050.00 EUR +1050.00 EUR +at least 0.00 EUR +lower bound' statement.txt ||
     record_failure "the totals are $(sed -n 2p statement.txt | cut -c 65- | tr -s ' ')"
 grep -q 'until the payee.s wallet has absorbed it' statement.txt || record_failure 'the statement does not say what it can lack'
+run_order 1 maker download "$statement_id" evidence --output statement.bundle >/dev/null || abort_setup 'the download'
+actual=$(PYTHONPATH=${VERIFIER_SOURCE:-$support_directory/../../../tools/python-verifier/src} python3 -B -c \
+    'from septet_verifier.cli import main; main()' evidence statement.bundle --genesis "$genesis_path" | jq -Sc '.accounts[0].rows')
+[[ $actual == "$(run_order 1 maker result "$statement_id" --json | jq -Sc '[.rows.items[].row]')" ]] ||
+    record_failure "the Python verifier has other rows: $actual"
 report_result 'the deposit and the payment were seized, and are in the statement'

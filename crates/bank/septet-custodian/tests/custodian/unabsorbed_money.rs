@@ -3,11 +3,13 @@
 use crate::account_model::{Model, Step};
 use crate::network::*;
 use crate::statements::*;
+use rand::RngExt;
 use septet_crypto::{AccountId, Month, OrderId};
 use septet_evidence::{AccountStatement, Statement, StatementRowKind as Kind, Tracer};
 use septet_fixtures::{create_hold_row, create_lift_row, create_seizure_row};
 use septet_ledger::{view::*, *};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 /// The amount that [`start_model`] deposits for each account.
 const DEPOSIT: u64 = 1_000_000;
@@ -78,6 +80,60 @@ fn counts_unabsorbed_deposits_and_what_a_held_account_pays_itself() {
         // After a release, the custodians no longer know which operations can only have paid the account itself.
         commit_action(network, OrderAction::LiftHold { rows: vec![create_lift_row(debtor, hold_id, None)] });
         assert_eq!(collect_balance(network, order_id, debtor).await, 305_000);
+    });
+}
+
+#[test]
+fn completes_a_balance_inquiry_whose_account_is_released_meanwhile() {
+    run_test(async |network| {
+        let mut model = start_model(network, 1, 16).await;
+        let debtor = model.account_ids[0];
+        commit_step(&mut model, Step::default());
+        commit_step(&mut model, Step { subaccount: 1, notes: vec![0], ..Step::default() });
+        let hold_id = commit_hold(network, debtor, DEPOSIT);
+        commit_step(&mut model, Step { subaccount: 1, payment: Some((0, 1)), ..Step::default() });
+        let (order_id, _) = commit_action(network, OrderAction::Balances { accounts: [debtor].into() });
+        // The console reads the hold, and three custodians return only after its lift.
+        network.stop_custodians(5..=7).await;
+        let has_started = Arc::new(AtomicBool::new(false));
+        let start_flag = has_started.clone();
+        *network.faults.edit_answer.write() = Some(Box::new(move |bank, query, _| {
+            start_flag.fetch_or(bank == get_bank(2) && matches!(query, Query::FindHolds(_)), Relaxed);
+        }));
+        let lift_hold = async {
+            wait_until(|| has_started.load(Relaxed)).await;
+            commit_action(network, OrderAction::LiftHold { rows: vec![create_lift_row(debtor, hold_id, None)] });
+            network.restart_custodians(5..=7).await;
+        };
+        assert_eq!(tokio::join!(collect_balance(network, order_id, debtor), lift_hold).0, DEPOSIT - 1);
+    });
+}
+
+/// The subaccounts pay only their own account and absorb at random, so every inquiry must find the same sum.
+#[test]
+fn finds_all_money_of_a_held_account_whatever_it_moves() {
+    run_test(async |network| {
+        let mut model = start_model(network, 1, 17).await;
+        let (debtor, mut balances, mut total) = (model.account_ids[0], [0; 4], DEPOSIT);
+        commit_step(&mut model, Step::default());
+        commit_hold(network, debtor, 100 * DEPOSIT);
+        for round in 1..=6 {
+            advance_time(network, round * 20 * DAY_MS).await;
+            model.commit_deposit(0, round);
+            total += round;
+            for _ in 0..10 {
+                let (subaccount, note_count) = (model.rng.random_range(0..4), model.rng.random_range(0..3));
+                let unabsorbed =
+                    (0..model.transfers.len()).filter(|&index| model.transfers[index].absorption.is_none());
+                let notes = Vec::from_iter(unabsorbed.rev().take(note_count));
+                let balance = &mut balances[usize::from(subaccount)];
+                *balance += notes.iter().map(|&index| model.transfers[index].amount).sum::<u64>();
+                let payment = (subaccount > 0 && notes.len() < 2).then(|| (0, model.rng.random_range(0..=*balance)));
+                *balance -= payment.map_or(0, |(_, amount)| amount);
+                commit_step(&mut model, Step { subaccount, notes, payment, ..Step::default() });
+            }
+            assert_eq!(order_balance(network, debtor).await, total, "round {round}");
+        }
     });
 }
 
