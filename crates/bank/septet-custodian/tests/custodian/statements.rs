@@ -79,7 +79,7 @@ pub async fn fetch_tracing_shares(
     month: Month,
 ) -> Box<[SignedShareChunk; QUORUM]> {
     let (result_key, mut shares) = (network.ledger.banks[0].secrets.read_result_key().unwrap(), Vec::new());
-    for bank in [1, 2, 3, 5, 6] {
+    for bank in [1, 3, 5, 6, 7] {
         let (recipient, step) = (ShareRecipient::CallingBank, TraceStep::GetShares(TraceChunkId::Tracing(month)));
         let request =
             CustodianRequest::Trace(TraceRequest { order_id, recipient, epoch: KeyEpoch(0), group_index: 0, step });
