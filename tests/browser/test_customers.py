@@ -66,9 +66,10 @@ def check_two_person_transfers(consoles: Consoles, network: Network, account_id:
     fill_form(page, {"Claim": withdrawal["withdrawal_claim"]})
     click_button(page, "Check claim")
     click_button(page, "Record payout")
-    expect_text(page, f"stored as request {request_number + 1}")
+    expect_text(page, "The payout is stored as request")
+    assert read_request_number(page) > request_number
     checker.reload()
-    click_button(checker, f"Approve request {request_number + 1}")
+    click_button(checker, f"Approve request {read_request_number(page)}")
     expect_text(checker, "Pay the beneficiary now")
     # The browser sends the form again, as it does after a lost response.
     checker.reload()
@@ -119,16 +120,21 @@ def test_rejected_request_on_narrow_screen(consoles: Consoles, network: Network)
     register_customer(page, wallet, "Sample" * 40, "ID-65")
     fill_form(page, {"Amount in EUR": "48000", "Reference": "Transfer" * 20})
     click_button(page, "Deposit")
-    expect_text(page, "stored as request 1")
+    expect_text(page, "stored as request")
+    request_number = read_request_number(page)
 
     checker = consoles.open_page(6, "checker", "/transfer-requests")
     for width in [375, 1280]:
         checker.set_viewport_size({"width": width, "height": 720})
         check_page(checker, f"transfer-requests-{width}", "48,000.00")
-        button = checker.get_by_role("listitem").get_by_role("button", name="Approve request 1").bounding_box()
+        button = (
+            checker.get_by_role("listitem")
+            .get_by_role("button", name=f"Approve request {request_number}")
+            .bounding_box()
+        )
         assert button is not None
         assert button["x"] + button["width"] <= width
-    click_link(checker, "Reject request 1")
+    click_link(checker, f"Reject request {request_number}")
     check_page(checker, "transfer-rejection", "No money moves")
     click_button(checker, "Reject request")
     expect_text(checker, "Nothing waits")

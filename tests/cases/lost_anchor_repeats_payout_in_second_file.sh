@@ -2,6 +2,7 @@
 # A console exports a payout file, whose download fails, and a restart after five lost disks loses the period's anchor.
 # A standby database exports the payout in another period. The first database returns, and repeats its download.
 # Expected: the standby needs a checker's finding first, that download lacks the payout, and the payout is uncertain.
+# So is a second payout, of which the restart has lost the note and the standby has no record.
 # Requires curl.
 support_directory=$(realpath "$(dirname "$0")/support")
 source "$(dirname "$0")/lib.sh"
@@ -28,18 +29,22 @@ wait_for_banks {1..7} || abort_setup 'the banks are not ready'
 create_wallet customer 10.00
 reference=$(run_wallet customer withdraw --amount 1 --beneficiary "$iban" --json | jq -er .reference) ||
     abort_setup 'the withdrawal failed'
+second_reference=$(run_wallet customer withdraw --amount 2 --beneficiary "$iban" --json | jq -er .reference) ||
+    abort_setup 'the second withdrawal failed'
 wait_until 60 septet customer pay-out "$reference" || abort_setup 'the payout failed'
 end_seconds=$(($(date +%s) + 1))
 create_backup standby
 stop_surviving_banks
 wait_until 60 export_payouts "$end_seconds" first.xml || abort_setup 'the first database exports no file'
 create_backup primary
+wait_until 60 septet customer pay-out "$second_reference" || abort_setup 'the second payout failed'
 
 stop_bank {1..5}
 for bank in {1..5}; do rm -r "$(get_bank_directory "$bank")/data"; done
 restore_backup standby
 restart_ledger 1
 provision_maker
+! septet customer pay-out "$second_reference" || record_failure "the standby pays $second_reference without a finding"
 is_export_decided() { export_payouts "$1" "$2" 2>error.txt || grep -q 'no payout from' error.txt; }
 wait_until 60 is_export_decided $((end_seconds + 1)) unchecked.xml || abort_setup "the export failed: $(<error.txt)"
 if grep -qs "$reference" unchecked.xml; then
@@ -60,5 +65,5 @@ provision_maker
 wait_until 60 is_export_decided "$end_seconds" repeated.xml || abort_setup "the repeated export failed: $(<error.txt)"
 ! grep -qs "$reference" repeated.xml || record_failure "two files have the payout of $reference"
 states=$(septet customer open-payouts --json | jq -c '[.items[].state]')
-[[ $states == '["uncertain"]' ]] || record_failure "the open payouts are $states, expected one that is uncertain"
+[[ $states == '["uncertain","uncertain"]' ]] || record_failure "the open payouts are $states, expected two that are uncertain"
 report_result 'only one file has the payout'
