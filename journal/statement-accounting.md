@@ -52,3 +52,10 @@ A faulty recipient can withhold its signature. Falling back to the keys would le
 | A key for each day | The same 16 bits last 179 years, but a balance inquiry would need 30 times the shares and tags, banks would reshare 30 times the keys, and wallets of 0.4.0 expect calendar months. |
 | Only the recipients get the keys | Custodians could not check their targets, and so would decrypt whatever three banks name. An order for the court alone has no recipient bank. |
 | Banks compute the tags without knowing the key | That is a multi-party computation of Poseidon with two faulty parties, for millions of tags in one order. |
+
+## Cost
+
+`measure_2700_balances_over_24_months` took 37 s in one run, at optimization level 1 with 8 threads and a load above 110 on 32 cores. [Its earlier runs](statements.md#measurements) took 35 and 72 s under other conditions, so this shows only that the search adds no order of magnitude there.
+That test has no archive. At full size, each account's bucket of deposits and its operations since the first one can be archived, and nobody has measured that.
+
+Both verifiers gave the same rows and balances for 22 bundles of the custodian's tests, with 317 rows.
