@@ -320,6 +320,11 @@ impl Account {
         self.settings.can_sweep = can_sweep;
     }
 
+    /// Returns whether there has been a sign of another copy since the last revocation.
+    pub fn may_have_other_copy(&self) -> bool {
+        self.progress.other_attempts != OtherAttempts::Absent
+    }
+
     /// Returns whether the wallet has had an [`Input::Open`].
     pub fn is_started(&self) -> bool {
         self.progress.is_started

@@ -97,8 +97,8 @@ pub(crate) fn import_history(account: &mut Account, step: &mut Step, history: Fi
         let (id, limits) = (instruction.id, account.reset_limits(false));
         if !account.payments.queue_calls(step, vec![Call::new(instruction.clone())], &limits) {
             // No command waits for the refusal.
-            step.report_event(Event::Abandoned(instruction.into(), Failure::Rejected));
-            step.report_event(Event::Failed(id, Failure::Rejected));
+            step.report_event(Event::Abandoned(instruction.into(), Failure::Unsupported));
+            step.report_event(Event::Failed(id, Failure::Unsupported));
         }
     }
     let progress = &mut account.progress;

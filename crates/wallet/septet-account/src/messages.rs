@@ -242,6 +242,8 @@ pub enum Failure {
     IdConflict,
     #[error("the payments of the group would exceed its limit")]
     GroupLimit,
+    #[error("an earlier version started the payment, and this one does not accept its recipient")]
+    Unsupported,
 }
 
 /// Why an [`Input::Pay`] has queued nothing.

@@ -2,7 +2,7 @@
 
 use super::Shop;
 use crate::common::wait_until;
-use crate::gateway::Behavior;
+use crate::gateway::{Behavior, HostBehavior};
 use crate::network::Network;
 use crate::user::{User, get_text};
 use septet_api::reads::Table;
@@ -316,4 +316,25 @@ async fn pays_no_failed_transfer_from_an_old_copy() {
     assert_eq!(shop.run_transfer("withdrawals/1", &terms).await["status"], "paid");
     // A token without the scope `read` gets this message.
     assert!(error["code"] == "insufficient_funds" && !get_text(&error["message"]).contains("1.23"), "{error}");
+}
+
+/// A restart of the ledger can have lost a payment whose receipt has waited for the shop, and only a checkpoint shows that.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn reports_no_waiting_receipt_before_it_has_read_a_checkpoint() {
+    let network = Network::start().await;
+    let merchant = User::create(&network, 0).await;
+    let shop = Shop::start(&merchant).await;
+    let output = shop.create_sale(0).await;
+    shop.kill_process().await;
+    network.deliver_outputs(&merchant.get_address(), &[output]).await;
+    network.wait_for_time(network.get_checkpoint().await.time_ms + 11_000).await;
+    merchant.gateways.set_policy(|_| Behavior::Reject(septet_api::ErrorCode::Unavailable));
+    merchant.gateways.set_host_policy(|request| {
+        if request.path == "/v1/context" { HostBehavior::Fail } else { HostBehavior::Forward }
+    });
+    let shop = Shop::start(&merchant).await;
+    assert_eq!(shop.get_object("requests/0?wait_seconds=5").await["status"], "open");
+    merchant.gateways.set_policy(|_| Behavior::Forward);
+    merchant.gateways.set_host_policy(|_| HostBehavior::Forward);
+    assert_eq!(shop.wait_for_status("requests/0").await["status"], "paid");
 }

@@ -140,5 +140,5 @@ fn reports_an_imported_payment_that_this_version_refuses() {
     let recipient = Recipient::Withdrawal { paying_bank, beneficiary, allows_linking: false };
     let pending = vec![Instruction { recipient, ..create_payment(1, 1, 30) }];
     world.wallets[PAYER].inputs.push(Input::Import(FirstCircuitHistory { pending, ..Default::default() }.into()));
-    assert_eq!(run_pending_payments(&mut world), [Err(Failure::Rejected)]);
+    assert_eq!(run_pending_payments(&mut world), [Err(Failure::Unsupported)]);
 }

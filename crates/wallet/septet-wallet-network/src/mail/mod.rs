@@ -49,7 +49,7 @@ pub struct Mail {
     pub progress: MailProgress,
     /// The entries that receipts of an earlier committee name, until [`Network::look_up_receipts`] has read them.
     pub(crate) unverified_sequences: BTreeSet<Sequence>,
-    /// The receipts that only an unknown committee can have signed, until the same call.
+    /// The receipts that need the newest committees and restarts, until the same call.
     unverified_receipts: Vec<Receipt>,
 }
 

@@ -11,12 +11,14 @@ use septet_ledger::{CurrentCommittee, Height, Sequence};
 use septet_mailbox::{Message, Notice, Receipt};
 use septet_mailbox_client::OwnerSession;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 use tokio::time::Instant;
 
 /// A sync stops reading a host after this many pages without a new payment, or once they have taken half of the timeout.
 /// The next one continues.
 const MAX_FRUITLESS_PAGES: usize = 64;
+/// Seven operators cannot restart the ledger sooner after its last block.
+const MIN_RESTART_DURATION: Duration = Duration::from_secs(10);
 
 /// The consecutive pages of a host that announces more.
 #[derive(Default)]
@@ -116,6 +118,9 @@ impl Network {
         for message in inbox.messages {
             match message {
                 Message::Notice(notice) => mail.inputs.extend(self.convert_notice(notice, min_position)),
+                Message::Receipt(receipt) if self.may_precede_restart(&receipt) => {
+                    mail.unverified_receipts.push(*receipt)
+                }
                 Message::Receipt(receipt) => {
                     let unverified = self.add_receipt(&mut mail, *receipt);
                     mail.unverified_receipts.extend(unverified);
@@ -144,6 +149,14 @@ impl Network {
         let expiry_ms = anchor_time_ms.saturating_add(self.shared.get_committees().get_genesis().anchor_lifetime_ms);
         let notice = septet_account::Notice { payee, note, nullifier, anchor_time_ms, request_name, memo };
         Some(Input::ReceiveNotice { notice: notice.into(), expiry_ms, min_position })
+    }
+
+    /// Returns whether an unknown restart of the ledger may have lost the payment of `receipt`. A shop polls its hosts
+    /// before it has read any checkpoint, and must then still sell without the relays.
+    fn may_precede_restart(&self, receipt: &Receipt) -> bool {
+        let time = Duration::from_millis(receipt.committed.certificate.get_checkpoint().time_ms);
+        let age = UNIX_EPOCH.elapsed().unwrap_or_default().abs_diff(time);
+        age > MIN_RESTART_DURATION && self.shared.get_checkpoint().is_none()
     }
 
     /// Adds `receipt` to `mail` unless it is certainly useless. Returns it if no known committee has signed it.

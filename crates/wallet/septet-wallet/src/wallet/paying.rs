@@ -85,7 +85,7 @@ impl Wallet {
             }
             Failure::Frozen => WalletError::Frozen,
             Failure::Expired => WalletError::ExpiredRequest,
-            Failure::Rejected => WalletError::Rejected(failure.to_string()),
+            Failure::Rejected | Failure::Unsupported => WalletError::Rejected(failure.to_string()),
             Failure::IdConflict => WalletError::IdConflict,
             Failure::PossibleDuplicate(reference) => WalletError::UnacknowledgedPayment(reference),
             Failure::LinkableWithdrawal { remaining_ms } => {

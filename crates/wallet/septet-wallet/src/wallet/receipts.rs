@@ -3,7 +3,7 @@
 use super::{SyncOptions, Wallet};
 use crate::engine::{Draft, Store};
 use crate::{FeedEvent, Result, WalletError};
-use septet_account::{Delivery, Destination, HistoryEntry, Input, Receipt, ReceivedPayment, SentPayment};
+use septet_account::{Account, Delivery, Destination, HistoryEntry, Input, Receipt, ReceivedPayment, SentPayment};
 use septet_crypto::Note;
 use septet_ledger::{PaymentReference, view::CommittedOperation};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -55,11 +55,15 @@ impl Wallet {
     async fn check_earlier_reception(&self, reference: PaymentReference) -> Result<bool> {
         self.load_core().await?;
         let was_known = self.find_received(reference).await?.is_some();
-        let is_in_mailbox = AtomicBool::new(false);
+        let (is_in_mailbox, has_other_snapshot) = (AtomicBool::new(false), AtomicBool::new(false));
         let read_mail = || async {
             let mail = self.engine.network.read_mail().await?;
-            let is_payment =
-                |input: &Input| matches!(input, Input::ReceiveReceipt(receipt) if receipt.reference == reference);
+            let is_payment = |input: &Input| match input {
+                Input::ReceiveReceipt(receipt) => receipt.reference == reference,
+                Input::Receive(delivery) => delivery.reference == reference,
+                _ => false,
+            };
+            has_other_snapshot.fetch_or(mail.has_other_copy, Ordering::Relaxed);
             is_in_mailbox.fetch_or(mail.inputs.iter().any(is_payment), Ordering::Relaxed);
             Result::<_>::Ok(mail)
         };
@@ -67,8 +71,10 @@ impl Wallet {
         self.update_balance(SyncOptions::default()).await?;
         let Some(payment) = self.find_received(reference).await? else { return Ok(false) };
         if !was_known {
-            // Unless a mailbox has just delivered it, only another copy's snapshot or operation can have named it.
-            return Ok(!is_in_mailbox.into_inner());
+            // Without a receipt in a mailbox, a notice or a search has found it, unless another copy has named it.
+            let has_other_copy = |store: &Store| Ok(store.account.as_ref().is_some_and(Account::may_have_other_copy));
+            let has_other_copy = has_other_snapshot.into_inner() || self.engine.read_store(has_other_copy).await?;
+            return Ok(has_other_copy && !is_in_mailbox.into_inner());
         }
         Ok(!self.list_unreported_events().await?.0.contains(&FeedEvent::Recorded(HistoryEntry::Received(payment))))
     }
