@@ -143,6 +143,11 @@ impl Engine {
         handler.inspect(|handler| handler(Progress { activity, completed, total }));
     }
 
+    /// Waits for a running step, whose commands get its failure before the wallet stops.
+    pub fn is_stopped(&self) -> bool {
+        self.store.lock().is_none()
+    }
+
     fn get_stop_cause(&self) -> WalletError {
         let cause = self.activity.borrow().stop_cause.clone();
         cause.unwrap_or_else(|| WalletError::Storage("the wallet is closed".to_owned()))

@@ -199,9 +199,10 @@ impl Wallet {
         self.engine.close()
     }
 
-    /// Returns whether a failed write has closed the wallet, and nobody has called [`Self::close`] since.
+    /// Returns whether a failed write has closed the wallet, and nobody has called [`Self::close`] since. It blocks
+    /// during a write.
     pub fn has_failed(&self) -> bool {
-        !self.guard.is_closed.load(Ordering::Acquire) && self.engine.activity.borrow().stop_cause.is_some()
+        !self.guard.is_closed.load(Ordering::Acquire) && self.engine.is_stopped()
     }
 
     /// Opens the directory of a wallet that [`Self::has_failed`] again, with the keys in memory.
