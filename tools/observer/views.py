@@ -15,6 +15,7 @@ OWNER_EVENTS = ("mailbox read", "snapshot", "snapshot read")
 MAX_NOTICE_WRITE_SIZE = 1_024
 COMMON_HOST_PATHS = {"/v1/context", "/v1/parameters", "/v1/freeze-changes", "/v1/freeze-shards", "/v1/public-notes"}
 TILE_NODE_COUNT = 64
+WIDE_LEVEL = 5
 
 
 @dataclass
@@ -56,7 +57,7 @@ def create_host_view(log: Log) -> View:
             view.event_times_s[OWNER_EVENTS[exchange.body[COMMAND_OFFSET]]] = get_end_time_s(exchange)
         elif exchange.path == "/v1/tile":
             level, index = struct.unpack_from("<xBQ", exchange.body)
-            size = TILE_NODE_COUNT * 256**level
+            size = TILE_NODE_COUNT * (4**level if level == WIDE_LEVEL else 256**level)
             tiles.append(Bucket(0, 0, index * size, (index + 1) * size))
         else:
             raise ValueError(f"the observer cannot decode a request for {exchange.path}")

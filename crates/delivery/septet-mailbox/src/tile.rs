@@ -16,11 +16,18 @@ const TILE_DEPTH: usize = 3;
 /// The number of nodes in a full tile.
 pub const TILE_NODE_COUNT: u64 = 1 << (2 * TILE_DEPTH);
 const MAX_LEVEL: u8 = 4;
+/// The one level that starts at its own height. It names 32,768 operations, where level 1 would name only 8,192.
+const WIDE_LEVEL: u8 = 5;
+
+fn get_first_height(level: u8) -> usize {
+    usize::from(level) * if level == WIDE_LEVEL { 1 } else { TILE_HEIGHT }
+}
 
 /// Asks for 64 consecutive nodes of height `4 * level`, and the siblings of all their ancestors. The answer never changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct GetTile {
-    /// From 0 to 4. A tile of level 0 names 64 leaves, and each further level 256 times as many.
+    /// A tile of level 0 names 64 leaves, and each further level up to 4 names 256 times as many. Level 5 has the nodes
+    /// of height 5 instead.
     pub level: u8,
     /// The index of the first node, divided by 64.
     pub index: u64,
@@ -44,15 +51,18 @@ impl GetTile {
         let note_count = context.get_checkpoint().anchor.note_count;
         let is_missing = |node: &NodeId| nodes.get_node(*node).or(context.get_frontier().get_node(*node)).is_none();
         let (height, _) = list_path_nodes(position, note_count).find(is_missing)?;
-        let level = (height / TILE_HEIGHT as u8).min(MAX_LEVEL);
-        Some(Self { level, index: (position >> (2 * TILE_HEIGHT * usize::from(level))) / TILE_NODE_COUNT, note_count })
+        let level = match (height / TILE_HEIGHT as u8).min(MAX_LEVEL) {
+            1 if height >= WIDE_LEVEL => WIDE_LEVEL,
+            level => level,
+        };
+        Some(Self { level, index: (position >> (2 * get_first_height(level))) / TILE_NODE_COUNT, note_count })
     }
 
     /// Lists the nodes of the answer, or returns `None` if the tile is not within the tree.
     pub fn list_nodes(&self) -> Option<Vec<NodeId>> {
         let Self { level, index, note_count } = *self;
-        let (first_height, first_index) = (usize::from(level) * TILE_HEIGHT, index.checked_mul(TILE_NODE_COUNT)?);
-        if level > MAX_LEVEL || note_count > MAX_NOTE_COUNT || first_index > note_count >> (2 * first_height) {
+        let (first_height, first_index) = (get_first_height(level), index.checked_mul(TILE_NODE_COUNT)?);
+        if level > WIDE_LEVEL || note_count > MAX_NOTE_COUNT || first_index > note_count >> (2 * first_height) {
             return None;
         }
         let end_index = count_inner_nodes(note_count, first_height).min(first_index + TILE_NODE_COUNT);

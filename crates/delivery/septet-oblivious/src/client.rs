@@ -161,6 +161,11 @@ impl ObliviousClient {
         state.relays.sort_by_key(|relay| relay.entry.name == name);
     }
 
+    /// Makes requests try the preferred relay last, because it has been slow.
+    pub fn demote_first_relay(&self) {
+        self.list_relays().first().inspect(|name| self.demote_relay(name));
+    }
+
     /// Draws a new order of the relays, with those that have recently failed last, unless the previous draw is within
     /// `min_interval`. A gateway sees each request's relay, so a lasting preference would divide the clients into groups.
     pub fn shuffle_relays(&self, min_interval: Duration) {

@@ -30,6 +30,9 @@ const RELAY_CONFIDENCE_TIME: Duration = Duration::from_secs(2);
 const CONNECTION_ROUND_TRIPS: u32 = 3;
 /// This many refusals of one request for a rate limit count as one failure, because the relay may refuse every request.
 const REFUSALS_PER_FAILURE: usize = 4;
+/// Bytes are not authenticated until the last has arrived, so a relay can stream any without end. After this time they
+/// no longer postpone the first hedge.
+const MAX_TRANSFER_TIME: Duration = Duration::from_secs(3);
 /// The evidence against a relay that is certainly at fault.
 const FAULT_SCORE: usize = 8;
 
@@ -121,12 +124,28 @@ impl Schedule<'_> {
         self.client.request_options.wait + handshake_time + self.client.get_hedge_delay() * (1 << hedge_count.min(3))
     }
 
+    /// Demotes the relay of the only attempt if that has taken too long, and returns whether it has. If all other relays
+    /// have been slow too, so is the client's own link, which a hedge would only divide.
+    fn demote_overdue_relay(&self) -> bool {
+        let [Attempt { relay, start, .. }] = &self.attempts[..] else { return false };
+        let is_overdue = start.elapsed() > self.client.request_options.wait + MAX_TRANSFER_TIME && {
+            let state = self.client.state.lock();
+            let mut others = state.relays.iter().filter(|other| !Arc::ptr_eq(other, relay));
+            others.any(|other| !state.health.is_relay_suspected(&other.entry.name, get_time_ms()))
+        };
+        if is_overdue {
+            self.client.demote_relay(&relay.entry.name);
+        }
+        is_overdue
+    }
+
     fn record_response(&mut self, index: usize, is_hedge: bool) {
         let Attempt { relay, destination_index, start, was_connected, .. } = &self.attempts[index];
         self.has_answered[*destination_index] = true;
         relay.record_delivery();
         let state = &mut *self.client.state.lock();
-        if state.shuffle_time.is_none_or(|time| time <= *start) {
+        let is_timely = start.elapsed() <= self.client.request_options.wait + MAX_TRANSFER_TIME;
+        if (is_timely || index > 0) && state.shuffle_time.is_none_or(|time| time <= *start) {
             state.relays.sort_by_key(|other| !Arc::ptr_eq(other, relay));
         }
         for earlier in &self.attempts[..index] {
@@ -134,7 +153,9 @@ impl Schedule<'_> {
                 state.health.record_relay_failure(&earlier.relay.entry.name, get_time_ms());
             }
         }
-        state.health.record_relay_success(&relay.entry.name);
+        if is_timely {
+            state.health.record_relay_success(&relay.entry.name);
+        }
         state.health.record_success(&self.destinations[*destination_index].get_gateway());
         if self.client.request_options.wait.is_zero() {
             state.health.record_latency(start.elapsed() / if *was_connected { 1 } else { CONNECTION_ROUND_TRIPS });
@@ -219,8 +240,8 @@ impl ObliviousClient {
                 () = sleep_until(hedge_time), if self.request_options.relay_index.is_none() => {
                     let is_silent = count_received_bytes() < received_size + MIN_PROGRESS_BYTES;
                     schedule.attempts.iter().filter(|_| is_silent).for_each(|attempt| schedule.suspect_destination(attempt));
-                    is_attempt_due =
-                        is_silent && schedule.select_route().is_some() && self.state.lock().hedge_budget.acquire_hedge();
+                    is_attempt_due = (is_silent || schedule.demote_overdue_relay())
+                        && schedule.select_route().is_some() && self.state.lock().hedge_budget.acquire_hedge();
                     (is_hedge, hedge_count) = (true, hedge_count + u32::from(is_attempt_due));
                     continue;
                 }

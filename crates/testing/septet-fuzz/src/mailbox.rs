@@ -87,7 +87,7 @@ fn check_filter_request(input: &[u8]) -> bool {
 
 fn generate_tile(rng: &mut ChaCha8Rng) -> Vec<u8> {
     encode(&GetTile {
-        level: rng.random_range(0..5),
+        level: rng.random_range(0..6),
         index: rng.random_range(0..4),
         note_count: rng.random_range(0..1 << 42),
     })

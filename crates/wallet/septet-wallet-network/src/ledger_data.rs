@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 const FALLBACK_DELAY_FACTOR: u32 = 10;
 /// The same, while every host is suspected.
 const SUSPECTED_FALLBACK_DELAY_FACTOR: u32 = 2;
-/// A wallet waits for a subtree if the ledger fills one in this time, which takes 256 operations a second.
+/// A wallet waits for a subtree if the ledger fills one in this time, which takes 256 operations a second, or 1,024 for a wide one.
 const MAX_SUBTREE_INTERVAL_MS: u64 = 500;
 
 pub(crate) struct Parameters {
@@ -92,11 +92,11 @@ impl LedgerData {
         rate.is_some_and(|rate| 2 * rate * MAX_SUBTREE_INTERVAL_MS < SUBTREE_SIZE * 1_000)
     }
 
-    /// Returns whether the ledger has filled the subtree that has note `note_count - 1`, or is about to.
-    pub fn fills_subtree(&self, note_count: u64) -> bool {
+    /// Returns whether the ledger has filled the subtree of `size` leaves that has note `note_count - 1`, or is about to.
+    pub fn fills_subtree(&self, note_count: u64, size: u64) -> bool {
         self.newest.lock().as_ref().is_some_and(|NewestCheckpoint { checkpoint, growth, .. }| {
-            let is_fast = growth.0 * MAX_SUBTREE_INTERVAL_MS >= SUBTREE_SIZE * growth.1;
-            is_fast || checkpoint.anchor.note_count >= note_count.next_multiple_of(SUBTREE_SIZE)
+            let is_fast = growth.0 * MAX_SUBTREE_INTERVAL_MS >= size * growth.1;
+            is_fast || checkpoint.anchor.note_count >= note_count.next_multiple_of(size)
         })
     }
 

@@ -4,6 +4,7 @@ use crate::backoff::increase_repeat_delay;
 use crate::{Banks, NetworkError, Result, SharedNetwork, reject_response};
 use septet_api::{ApiClient, ClientError, endpoint::PROVING_KEY};
 use septet_crypto::{BankId, Digest};
+use septet_oblivious::ObliviousClient;
 use septet_proof::ProvingKey;
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -13,6 +14,8 @@ use tokio::time::{Instant, sleep};
 const PART_SIZES: [u32; 3] = [63 << 10, 255 << 10, 1_023 << 10];
 /// The size grows after a part that took less than this, and shrinks after one that took eight times as long.
 const FAST_PART_TIME: Duration = Duration::from_millis(500);
+/// A part that takes over twice that time, and has fewer bytes per second, makes the next one use another relay.
+const MIN_RELAY_RATE: f64 = 200_000.0;
 
 impl SharedNetwork {
     /// Appends the rest of the proving key with `hash` to `bytes`, and verifies the whole.
@@ -28,7 +31,7 @@ impl SharedNetwork {
         let session = self.create_bank_session();
         let mut banks = VecDeque::from(session.list_banks());
         loop {
-            let sources = download_parts(&session, &mut banks, hash, bytes, &report_progress).await?;
+            let sources = download_parts(self, &session, &mut banks, hash, bytes, &report_progress).await?;
             if ProvingKey::hash_bytes(bytes) == *hash {
                 return Ok(());
             }
@@ -44,6 +47,7 @@ impl SharedNetwork {
 
 /// Completes `bytes`, and returns the banks that have supplied a part. It changes banks after a failure or a slow part.
 async fn download_parts(
+    network: &SharedNetwork,
     session: &Banks,
     banks: &mut VecDeque<BankId>,
     hash: &Digest,
@@ -76,6 +80,9 @@ async fn download_parts(
                 banks.rotate_left(1);
                 continue;
             }
+        }
+        if start.elapsed() > 2 * FAST_PART_TIME && f64::from(size) < start.elapsed().as_secs_f64() * MIN_RELAY_RATE {
+            network.get_relays().inspect(ObliviousClient::demote_first_relay);
         }
         if start.elapsed() < FAST_PART_TIME {
             size_index = (size_index + 1).min(PART_SIZES.len() - 1);

@@ -18,6 +18,8 @@ pub(crate) const MAX_READ_CONTEXT_AGE: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// The number of leaves under a node of a tile of level 1.
 pub(crate) const SUBTREE_SIZE: u64 = 1 << (2 * TILE_HEIGHT);
+/// The same for a tile of level 5, which hides a path among four times as many.
+pub(crate) const WIDE_SUBTREE_SIZE: u64 = 4 * SUBTREE_SIZE;
 /// How long a wallet waits for a subtree that the ledger was about to fill.
 const SUBTREE_TIMEOUT: Duration = Duration::from_millis(1_200);
 /// The number of paths that one round of requests completes.
@@ -87,8 +89,9 @@ impl Network {
     /// Returns a context with `note_count` notes. A ledger that fills subtrees quickly must also have filled the last of
     /// them, so that one tile gives a new leaf all its lowest nodes. `to_count` tells whether servers may see the count.
     pub(crate) async fn wait_for_subtree(&self, to_count: fn(u64) -> NoteCount, note_count: u64) -> Result<Context> {
-        if self.shared.state.ledger_data.fills_subtree(note_count) {
-            let wait = self.wait_for_context(to_count(note_count.next_multiple_of(SUBTREE_SIZE)), MAX_READ_CONTEXT_AGE);
+        let is_filled = |&size: &u64| self.shared.state.ledger_data.fills_subtree(note_count, size);
+        if let Some(size) = [WIDE_SUBTREE_SIZE, SUBTREE_SIZE].into_iter().find(is_filled) {
+            let wait = self.wait_for_context(to_count(note_count.next_multiple_of(size)), MAX_READ_CONTEXT_AGE);
             if let Ok(result) = timeout(SUBTREE_TIMEOUT, wait).await {
                 return result;
             }

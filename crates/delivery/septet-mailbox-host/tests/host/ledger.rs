@@ -51,7 +51,7 @@ async fn serves_witnesses_of_every_age_as_the_tree_grows() {
         levels.extend(GetTile::for_path(&context, &first_nodes, 0).map(|tile| tile.level));
         (first_nodes, note_count) = (check_witness(&network, &context, 0, &first_nodes).await.nodes, next_count);
     }
-    assert_eq!(levels, [0, 0, 0, 0, 1, 1, 1, 2]);
+    assert_eq!(levels, [0, 0, 0, 0, 1, 5, 5, 2]);
     let outside = GetTile { level: 0, index: 10_000, note_count };
     assert_eq!(
         network.client.send_request("first", &outside).await.unwrap_err().get_code(),

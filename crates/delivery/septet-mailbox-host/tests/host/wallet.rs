@@ -427,6 +427,23 @@ async fn makes_no_long_poll_through_a_relay_on_a_busy_ledger() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn names_over_ten_thousand_operations_in_the_tile_of_a_kept_path() {
+    let (network, _) = start_network().await;
+    let context = network.wait_for_context().await;
+    let note_count = context.get_checkpoint().anchor.note_count;
+    network.ledger.send_modify(|ledger| ledger.append_block(note_count..1_024, &[]));
+    let context = network.wait_for_context().await;
+    let nodes = network.client.fetch_witnesses(&context, &[(700, Default::default())]).await.unwrap().remove(0).nodes;
+    network.ledger.send_modify(|ledger| ledger.append_block(1_024..140_000, &[]));
+    let context = network.wait_for_context().await;
+    let tile = septet_mailbox::GetTile::for_path(&context, &nodes, 700).unwrap();
+    let (height, _) = tile.list_nodes().unwrap()[0];
+    assert!((septet_mailbox::TILE_NODE_COUNT << (2 * height)) / 2 >= 10_000, "{tile:?}");
+    network.client.fetch_witnesses(&context, &[(700, nodes)]).await.unwrap();
+    assert_eq!(network.client.send_request("first", &tile).await.unwrap().len(), tile.list_nodes().unwrap().len());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn fetches_a_tile_only_until_the_lowest_nodes_of_a_selected_path_are_complete() {
     let ((network, _), mut records) = (start_network().await, Records::new());
     for (seeds, expects_request) in [(9..710, true), (710..800, true), (800..5_000, false)] {

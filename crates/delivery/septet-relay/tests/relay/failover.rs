@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use axum::{Router, http::StatusCode, routing::post};
 use bytes::Bytes;
 use futures::{StreamExt as _, stream::FuturesUnordered};
-use septet_oblivious::{ObliviousClient, RelayOptions, resources::REQUEST_MEDIA_TYPE};
+use septet_oblivious::{
+    ObliviousClient, RelayOptions, RequestOptions, message::MAX_RESPONSE_BYTES, resources::REQUEST_MEDIA_TYPE,
+};
 use tokio::sync::OnceCell;
 
 use crate::network::{Network, bind_tls_server, send_echo};
@@ -71,6 +73,24 @@ async fn hedges_a_relay_that_stalls() {
     let mut network = Network::start().await;
     network.serve_first_relay(Router::new().fallback(std::future::pending::<()>));
     assert_fails_over(&create_informed_client(&network, Duration::from_millis(50)).await).await;
+}
+
+#[tokio::test]
+async fn hedges_a_relay_that_streams_bytes_without_end() {
+    let mut network = Network::start().await;
+    let stream_bytes = async || {
+        axum::body::Body::from_stream(futures::stream::repeat(()).then(async |()| {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            Ok::<_, std::convert::Infallible>(vec![0; 4_096])
+        }))
+    };
+    network.serve_first_relay(Router::new().fallback(stream_bytes));
+    let received_size = Arc::new(std::sync::atomic::AtomicUsize::new(0));
+    let options = RequestOptions { received_size: Some(received_size.clone()), ..RequestOptions::default() };
+    let client = create_informed_client(&network, Duration::from_secs(1)).await;
+    assert_fails_over(&client.with_request_options(options)).await;
+    let received_size = received_size.load(std::sync::atomic::Ordering::Relaxed);
+    assert!(received_size < MAX_RESPONSE_BYTES / 2, "the client has waited for {received_size} bytes");
 }
 
 #[tokio::test]
