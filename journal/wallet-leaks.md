@@ -89,7 +89,7 @@ The observer's nine seeded leaks were detected only in synthetic logs, and it ha
 
 **The ranges of a restore or an import.** A private read hides a row within the table that the banks scan. To hide which ranges a restore needs, they would have to scan the whole ledger for each of its operations,
 which is a terabyte at full size. A delay does not help, because few wallets read an old range on any day: the reads would have to be spread over weeks to mix with those of other restores. That is why the importer has no delays either.
-Each payment remains one of at least 10,000, which is the measure of P5.
+Each payment remains one of at least 10,000, which is the measure of P5. The range of the opening also named the account, so [the snapshot now has the opening](bugs/open/restore-without-a-snapshot-names-its-account.md).
 
 **A notice without a receipt.** A wallet must find a payment whose payer died after the commit, and only the banks can search for it. A check of the notice's commitment at a host would stop a false notice from causing
 the read of a cover. But a bank gets the same read from a true payment of one cent whose receipt it withholds. Only a read of every cover in every sync would hide it, which is the cost that

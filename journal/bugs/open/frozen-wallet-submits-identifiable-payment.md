@@ -29,6 +29,9 @@ A freeze can commit between a payment's context and its arrival. No wallet can h
 - Banks must see a nullifier before they order it, and P2 forbids that this one commits during the freeze. Those of other wallets commit within seconds.
 - A decoy would have to be a valid attempt whose notes its wallet then leaves unspent for as long as a freeze lasts.
 
+A check of the freeze root after the proof would shorten that window by the proving time. We have not built it. It adds a request and a round trip to every payment, and the attempt's next lookup would show its nullifiers anyway,
+because a wallet that has saved an attempt cannot know after a crash whether it submitted it. That lookup would have to become a private read too.
+
 If the same payment is completed after an unfreeze, banks recognize it. Within the anchor's lifetime it must keep its notes, or it could be paid twice. A merge that superseded it
 would not help a withdrawal, whose amount and paying bank are public, or the payment of a request, 13 bytes of whose tag are fixed. It would help a payment to a bare address
 whose freeze ends within the hour. We did not build that, because it needs two pending payments with the same notes.

@@ -25,6 +25,6 @@ requests over the interval that has 10,000 others. That is 3.5 hours if 25 milli
 | Cover openings | Each needs a registered account, which is a person at a bank |
 | `register` reads no mailbox | The host also gets the cohort, which leaves one opening in five minutes at that rate. The first sync would have to be weeks later, and the wallet could receive nothing until then |
 
-An opening that hides its account needs another circuit. The two parties learn the account's public deposits and holds. They learn no payer, payee or amount of a payment.
+The wallet also stores a snapshot right after its opening, which [a restore needs](restore-without-a-snapshot-names-its-account.md). An opening that hides its account needs another circuit. The two parties learn the account's public deposits and holds. They learn no payer, payee or amount of a payment.
 
 `known_issue_first_read_of_a_mailbox_is_far_from_the_opening` shows it.

@@ -5,6 +5,7 @@ use crate::gateway::{HostBehavior, HostRequest};
 use crate::network::Network;
 use crate::sessions::WITHDRAW;
 use crate::user::User;
+use septet_api::reads::Table;
 use septet_crypto::AccountId;
 use septet_ledger::AccountKind;
 use septet_mailbox::{GetFreezeChanges, HostRequest as _, OwnerCommand, OwnerRequest, WriteMessage};
@@ -51,7 +52,7 @@ async fn returns_no_freeze_version_to_the_host_that_supplied_it() {
             Vec::from_iter(reads.iter().map(|read| GetFreezeChanges::from_bytes(&read.body).unwrap().since_version));
         assert!(!is_supplier || versions.iter().all(|&version| version == 0), "host-1 has received {versions:?}");
         let mut tables = user.gateways.take_exchanges().into_iter().flat_map(|exchange| exchange.list_tables());
-        let has_asked_banks = tables.any(|table| format!("{table:?}").starts_with("Freeze"));
+        let has_asked_banks = tables.any(|table| matches!(table, Table::FreezeUpdate { .. }));
         let has_supplied = !versions.is_empty() && !has_asked_banks;
         std::mem::replace(&mut is_supplier, has_supplied) && has_supplied
     })
@@ -136,4 +137,35 @@ async fn known_issue_first_read_of_a_mailbox_is_far_from_the_opening() {
     let has_read = user.gateways.take_host_requests().iter().any(|request| request.path == OwnerRequest::PATH);
     let has_opened = user.gateways.take_bodies().iter().any(|body| matches!(body.kind, AccountKind::Opening { .. }));
     assert!(!(has_read && has_opened), "one command has read the mailbox and opened the account");
+}
+
+/// Returns the distinct numbers of shares with which a restore reads the table `Operations`.
+async fn list_restore_share_counts(user: &User) -> BTreeSet<usize> {
+    user.gateways.take_exchanges();
+    user.restore_from_seed().await;
+    let reads = user.gateways.take_exchanges().into_iter().filter_map(|exchange| exchange.to_reads());
+    let tables = reads.flat_map(|read| read.tables).filter(|read| matches!(read.table, Table::Operations { .. }));
+    tables.map(|read| read.shares.len()).collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn restores_without_reading_the_opening_or_counting_the_operations() {
+    let network = Network::start().await;
+    let user = User::create(&network, 1_000).await;
+    assert_eq!(list_restore_share_counts(&user).await, BTreeSet::new());
+    for _ in 0..3 {
+        user.run_command(&WITHDRAW).await;
+    }
+    assert_eq!(list_restore_share_counts(&user).await, [8].into());
+    assert_eq!(user.sync_balance().await, "7.00");
+}
+
+/// Only the operation itself has the new state, so without a snapshot the wallet must read its range.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "the restore reads the opening")]
+async fn known_issue_restore_without_hosts_reads_no_opening() {
+    let network = Network::start().await;
+    let user = User::create(&network, 1_000).await;
+    user.gateways.fail_hosts();
+    assert!(list_restore_share_counts(&user).await.is_empty(), "the restore reads the opening");
 }

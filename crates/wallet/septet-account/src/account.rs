@@ -5,6 +5,7 @@ use crate::holds::KnownHolds;
 use crate::jobs::Jobs;
 use crate::notes::Notes;
 use crate::notices::Notices;
+use crate::opening::{Opening, read_opening};
 use crate::payments::{Call, CallLimits, Payments};
 use crate::records::{FORMAT_VERSION, WorkingValue};
 use crate::revocation::OtherAttempts;
@@ -149,6 +150,14 @@ impl RequestIds {
     }
 }
 
+/// See [`Input::PauseReads`].
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReadState {
+    Initial,
+    Paused,
+    Synced,
+}
+
 /// One copy of a wallet, whose state equals its saved records.
 pub struct Account {
     pub(crate) identity: Identity,
@@ -179,10 +188,13 @@ pub struct Account {
     pub(crate) may_burn: bool,
     /// The notes that the last [`Input::AbsorbNotes`] has selected.
     pub(crate) due_positions: BTreeSet<u64>,
-    /// Whether it has had an [`Input::StartListening`].
-    pub(crate) is_listening: bool,
     /// Whether an [`Input::SweepNotes`] has selected them instead.
     pub(crate) must_sweep: bool,
+    /// Whether it has had an [`Input::StartListening`].
+    pub(crate) is_listening: bool,
+    pub(crate) read_state: ReadState,
+    /// The opening as of the last step, for the snapshot.
+    pub(crate) opening: Option<Opening>,
     pub(crate) request_ids: RequestIds,
 }
 
@@ -246,6 +258,8 @@ impl Account {
             due_positions: BTreeSet::new(),
             is_listening: false,
             must_sweep: false,
+            read_state: ReadState::Initial,
+            opening: None,
             request_ids: RequestIds::default(),
         };
         for bytes in working_values {
@@ -434,8 +448,13 @@ impl Account {
         revocation::finish_revocation(&mut self);
         planner::plan_attempts(&mut self, &mut step);
         attempts::start_due_requests(&mut self, &mut step);
-        scan::start_due_scan(&mut self, &mut step);
-        self.jobs.start_due_jobs(&mut step, &mut self.request_ids, self.settings.max_delay_ms);
+        if self.read_state != ReadState::Paused {
+            scan::start_due_scan(&mut self, &mut step);
+            self.jobs.start_due_jobs(&mut step, &mut self.request_ids, self.settings.max_delay_ms);
+        }
+        if self.opening.is_none() {
+            self.opening = read_opening(&self, &mut step);
+        }
         notices::start_due_lookup(&mut self, &mut step);
         self.time_ms = time_ms;
         if self.progress != saved_progress {
@@ -501,7 +520,12 @@ impl Account {
                     attempts::abandon_attempt(self, step, subaccount);
                 }
             }
-            Input::Sync => self.scanner.request_scan(),
+            Input::Sync => {
+                self.read_state = ReadState::Synced;
+                self.scanner.request_scan();
+            }
+            Input::PauseReads if self.read_state == ReadState::Initial => self.read_state = ReadState::Paused,
+            Input::PauseReads => {}
             Input::RecordCopy => revocation::record_copy(self, step),
             Input::RevokeAttempts => revocation::request_revocation(self),
             Input::Import(history) => import::import_history(self, step, *history),

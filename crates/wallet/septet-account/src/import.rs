@@ -63,7 +63,8 @@ pub(crate) fn import_notes(account: &mut Account, step: &mut Step, notes: &[Impo
             settlement::spend_note(account, step, position, true);
         }
         let is_exposed = status != ImportedNoteStatus::Unseen;
-        account.notes.credit_note(step, position, UnspentNote { note, is_exposed, time_ms: step.time_ms }, None);
+        let unspent = UnspentNote { note, is_exposed, time_ms: step.time_ms };
+        settlement::credit_note(account, step, position, unspent, None);
     }
 }
 

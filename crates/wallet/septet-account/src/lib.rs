@@ -26,6 +26,7 @@ mod messages;
 mod mnemonic;
 mod notes;
 mod notices;
+mod opening;
 mod paid_ids;
 mod payments;
 mod planner;

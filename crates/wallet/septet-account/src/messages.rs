@@ -38,6 +38,9 @@ pub enum Input {
     Cancel(PaymentId),
     /// Looks for the operations of other copies of the wallet, and ends in [`Event::Synced`].
     Sync,
+    /// Starts no scan and no read of an output until the first [`Self::Sync`] since the load. A restore passes its snapshot
+    /// and its public notes in between, and so reads neither the opening nor a deposit, which name the account.
+    PauseReads,
     /// The records may be an old copy, whose successor has submitted payments that can still commit.
     RecordCopy,
     /// Makes sure that no such payment commits any more. That is done once [`crate::Balance::is_revoking`] is false.

@@ -60,7 +60,7 @@ pub(crate) fn apply_restart(account: &mut Account, step: &mut Step, restart: &Re
     account.progress.is_imported = false;
     // The lost blocks may have announced the use of other subaccounts to only some copies.
     account.progress.is_parallel = true;
-    account.progress.holds = Default::default();
+    (account.progress.holds, account.opening) = Default::default();
 
     // The restart does not state its number of leaves. All that the wallet knows from the first lost one on is lost.
     let mut note_count = u64::MAX;

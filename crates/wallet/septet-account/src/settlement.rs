@@ -4,7 +4,7 @@
 
 use crate::chains::{Action, Head};
 use crate::committed::{Effects, decrypt_operation};
-use crate::jobs::Job;
+use crate::jobs::{Job, JobId};
 use crate::notes::{PositionUse, UnspentNote};
 use crate::receiving::credit_delivery;
 use crate::records::IndexKey;
@@ -14,6 +14,7 @@ use crate::{
     Account, CommittedBody, CommittedOperation, Delivery, Destination, Instruction, PaymentId, SentPayment, attempts,
     paid_ids, revocation, scan,
 };
+use borsh::{BorshDeserialize, BorshSerialize};
 use septet_crypto::{NoteCommitment, Nullifier, Subaccount};
 use septet_ledger::Sequence;
 
@@ -21,12 +22,32 @@ use septet_ledger::Sequence;
 const MIN_WITHDRAWAL_DELAY_MS: u32 = 3_600_000;
 pub(crate) const MAX_WITHDRAWAL_DELAY_MS: u32 = 4 * 3_600_000;
 
+/// An operation's index in the ledger, the time of its block, and the position of its first leaf.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Location {
+    pub sequence: Sequence,
+    pub time_ms: u64,
+    pub position: u64,
+}
+
 /// Is idempotent. `is_scan` tells that a scan has found the operation, and so will find the others too.
 pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation: &CommittedOperation, is_scan: bool) {
     if let CommittedBody::FirstCircuit(nullifiers) = &operation.body {
         return spend_reserved_notes(account, step, nullifiers);
     }
     let Some(effects) = decrypt_operation(&account.identity, operation) else { return };
+    let CommittedOperation { sequence, time_ms, position, .. } = *operation;
+    settle_effects(account, step, effects, Location { sequence, time_ms, position }, &operation.receipt, is_scan);
+}
+
+pub(crate) fn settle_effects(
+    account: &mut Account,
+    step: &mut Step,
+    effects: Effects,
+    Location { sequence, time_ms, position }: Location,
+    receipt: &[u8],
+    is_scan: bool,
+) {
     let Effects { state, is_parallel, absorbed_positions, payment, alias, own_output } = effects;
     let chain = &account.chains[state.subaccount];
     if state.counter <= chain.get_counter() {
@@ -43,7 +64,6 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
     let settlement_time_ms = step.time_ms;
     let gathering_start_ms =
         previous_head.filter(|_| is_gathering).map_or(step.time_ms, |head| head.gathering_start_ms);
-    let CommittedOperation { sequence, time_ms, position, .. } = *operation;
     if !is_next || !(is_own || is_scan) {
         scan::mark_behind(account);
     }
@@ -90,7 +110,7 @@ pub(crate) fn settle_operation(account: &mut Account, step: &mut Step, operation
     alias.inspect(|&alias| record_alias(account, step, alias));
     let instruction = payment.and_then(|payment| record_payment(account, step, &payment));
     if let Some(payee) = instruction.as_ref().and_then(Instruction::get_address) {
-        let (receipt, start_time_ms) = (operation.receipt.clone(), step.time_ms);
+        let (receipt, start_time_ms) = (receipt.to_vec(), step.time_ms);
         // A scan runs next to a read of the mailbox, whereas any other answer follows the attempt's delay.
         account.jobs.schedule_job(step, Job::StoreReceipt { sequence, payee, receipt, start_time_ms }, is_scan);
     }
@@ -107,8 +127,11 @@ pub(crate) fn credit_note(
     unspent: UnspentNote,
     sequence: Option<Sequence>,
 ) {
-    if PositionUse::read(step, position).note.is_some_and(|note| note != unspent.note) {
-        discard_lost_note(account, step, position, None);
+    match PositionUse::read(step, position).note {
+        Some(note) if note != unspent.note => discard_lost_note(account, step, position, None),
+        Some(_) => {}
+        // The range of a deposit or a registration could name the account.
+        None => account.jobs.remove_job(step, JobId::ReadOutput(position)),
     }
     account.notes.credit_note(step, position, unspent, sequence);
 }

@@ -1,10 +1,13 @@
 //! What a wallet leaves at its hosts when it deletes its messages: all that a scan cannot restore from the seed.
 //!
-//! A snapshot only names ledger data, which a wallet then reads. An old one therefore costs reads, and credits nothing twice.
+//! Apart from the opening, a snapshot only names ledger data, which a wallet then reads.
+//! An old one therefore costs reads, and credits nothing twice.
 
+use crate::account::ReadState;
 use crate::jobs::{Job, JobId};
 use crate::notes::PositionUse;
 use crate::notices::{AnnouncedPayment, AnnouncedPaymentV1, watch_payment};
+use crate::opening::{Opening, settle_opening};
 use crate::receiving::Reception;
 use crate::records::IndexKey;
 use crate::step::Step;
@@ -30,6 +33,7 @@ pub(crate) struct Snapshot {
     restart_count: u32,
     /// The aliases and the markers that the ledger lacks, as it does during a freeze.
     aliases: Vec<PaymentId>,
+    opening: Option<Opening>,
 }
 
 impl Snapshot {
@@ -41,7 +45,7 @@ impl Snapshot {
             decode_versioned(1, bytes)?;
         let announced_payments = payments.into_iter().map(Into::into).collect();
         let gap_start = if has_gap { 0 } else { u64::MAX };
-        Ok(Self { positions, sequences, announced_payments, gap_start, restart_count: 0, aliases })
+        Ok(Self { positions, sequences, announced_payments, gap_start, restart_count: 0, aliases, opening: None })
     }
 }
 
@@ -57,6 +61,7 @@ impl Account {
             gap_start: if self.progress.may_lack_payments { 0 } else { u64::MAX },
             restart_count: self.progress.restart_count,
             aliases: Vec::new(),
+            opening: self.opening.clone(),
         };
         for id in self.jobs.list_reads().take(max_bytes) {
             match id {
@@ -82,6 +87,10 @@ pub(crate) fn merge_snapshot(account: &mut Account, step: &mut Step, bytes: &[u8
     let max_position = if snapshot.restart_count == account.progress.restart_count { u64::MAX } else { 0 };
     if snapshot.gap_start != u64::MAX {
         step.report_event(Event::FoundGap { min_position: snapshot.gap_start.min(max_position) });
+    }
+    // Any other wallet has the opening, or only watches for payments and must start no scan.
+    if account.read_state == ReadState::Paused && snapshot.restart_count == account.progress.restart_count {
+        snapshot.opening.into_iter().for_each(|opening| settle_opening(account, step, opening));
     }
     for position in snapshot.positions {
         if PositionUse::read(step, position).note.is_none() {

@@ -46,12 +46,14 @@ pub(crate) struct DriverState {
 impl DriverState {
     pub fn read(records: &Records) -> Result<Self> {
         let Some(mut bytes) = records.read_value(Partition::DRIVER, &[])? else { return Ok(Self::default()) };
-        // Version 1 lacks the last field.
+        // Version 1 lacks the last field, and its snapshots lack the opening.
+        let is_upgraded = bytes.first() == Some(&1);
         if let Some(version @ 1) = bytes.first_mut() {
             *version = STATE_VERSION;
             bytes.extend(0u64.to_le_bytes());
         }
-        Ok(decode_versioned(STATE_VERSION, &bytes).context("cannot decode the state of the wallet")?)
+        let state: Self = decode_versioned(STATE_VERSION, &bytes).context("cannot decode the state of the wallet")?;
+        Ok(Self { is_snapshot_outdated: state.is_snapshot_outdated || is_upgraded, ..state })
     }
 
     pub fn to_write(self) -> Write {
@@ -75,6 +77,7 @@ impl DriverState {
         let gap_start = gap_starts.min().inspect(|&start| network.record_gap(start..get_note_count()));
         let has_earlier_copy = !self.is_complete && events.iter().any(|event| matches!(event, Event::FoundOpening));
         if has_earlier_copy {
+            self.is_snapshot_outdated = true;
             network.require_snapshot(get_note_count());
         }
         if has_earlier_copy || gap_start.is_some() {

@@ -9,6 +9,7 @@ mod ledger;
 mod lifetime;
 mod random;
 mod receiving;
+mod restores;
 mod scenarios;
 mod setup;
 mod timing;

@@ -63,7 +63,12 @@ fn run_action(world: &mut World, backups: &mut [Disk]) {
         // One account never loses records, so all of its receipts must arrive.
         74..78 if owner != 0 => world.replace_disk(index, backups[index].clone()),
         78..80 if owner != 0 => {
+            let snapshot = world.get_account(index).create_snapshot(2_000).filter(|_| amount % 2 == 1);
             world.replace_disk(index, Disk::default());
+            if let Some(snapshot) = snapshot {
+                world.wallets[index].inputs.extend([Input::PauseReads, Input::MergeSnapshot(snapshot)]);
+                world.run_steps();
+            }
             world.open_wallet(index, ImportedNoteStatus::Exposed);
         }
         80..82 => world.ledger.get_account(account_id).restriction = Restriction::Frozen,

@@ -190,6 +190,16 @@ impl Wallet {
         }
     }
 
+    /// Stores a snapshot with the new opening, without which a restore would show banks its account.
+    async fn store_opening(&self) -> Result<()> {
+        let request_snapshot = |draft: &mut Draft<'_>| {
+            draft.store.state.is_snapshot_outdated = true;
+            Ok(())
+        };
+        self.engine.run_command(Vec::new(), request_snapshot).await?;
+        self.store_snapshot().await
+    }
+
     async fn receive_public_notes(&self, is_full: bool) -> Result<()> {
         let asks_hosts = !is_full && self.get_status().is_registered;
         self.receive_mail(|| self.engine.network.find_public_notes(asks_hosts)).await?;
@@ -280,6 +290,10 @@ impl Wallet {
     async fn run_sync(&self, options: SyncOptions, is_listening: bool) -> Result<()> {
         let (engine, failure_count) = (&self.engine, self.engine.get_failure_count());
         self.load_core().await?;
+        let is_restore = engine.read_store(|store| Ok(!store.state.is_complete)).await?;
+        if is_restore {
+            self.apply_input(Input::PauseReads).await?;
+        }
         let (time_ms, note_count) = self.read_context().await?;
         engine.import_first_circuit(options).await?;
         let read_mailboxes = async {
@@ -288,9 +302,12 @@ impl Wallet {
             if !is_listening {
                 self.apply_input(Input::CheckNotices).await?;
             }
-            self.find_operations(failure_count).await
+            if is_restore { Ok(()) } else { self.find_operations(failure_count).await }
         };
         tokio::try_join!(read_mailboxes, self.receive_public_notes(options.is_full))?;
+        if is_restore {
+            self.find_operations(failure_count).await?;
+        }
         if options.is_full || self.get_status().unscanned_count > 0 {
             self.find_request_payments().await?;
         }
@@ -323,6 +340,7 @@ impl Wallet {
     /// circuit.
     pub async fn complete_pending_work(&self) -> Result<()> {
         let (engine, failure_count) = (&self.engine, self.engine.get_failure_count());
+        let was_opened = self.get_status().is_opened;
         let complete_operations = async {
             // The tiles of the received notes identify the wallet to its hosts, so they must not follow a payment.
             let wait = engine.wait_until(failure_count, |_, status| status.pending_count == 0 && status.is_ready());
@@ -340,6 +358,9 @@ impl Wallet {
             timeout(self.get_background_timeout(), self.update_hosts()).await.ok();
         };
         let (result, ()) = tokio::join!(complete_operations, use_hosts);
+        if !was_opened && self.get_status().is_opened {
+            timeout(self.get_background_timeout(), self.store_opening()).await.ok();
+        }
         self.wait_for_deliveries(self.get_delivery_timeout()).await;
         match result {
             // The status shows a freeze, and a wallet without a circuit still receives.
