@@ -261,7 +261,8 @@ async fn loses_no_sale_and_refunds_once_across_crashes() {
     network.deliver_outputs(&merchant.get_address(), &[output]).await;
     assert_eq!(customer.sync_balance().await, "9.00");
     merchant.delete_wallet().await;
-    assert_eq!(merchant.run_command(&RESTORE_WITHOUT_SCAN).await["balance"]["available"], "19.00");
+    let balance = merchant.run_command(&RESTORE_WITHOUT_SCAN).await["balance"].take();
+    assert_eq!(balance["available"], "19.00", "{balance}, {}", merchant.run_command(&["history"]).await);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

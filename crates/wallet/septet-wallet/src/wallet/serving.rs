@@ -52,11 +52,21 @@ impl Wallet {
     ) -> Result<RequestSearch> {
         self.load_core().await?;
         let apply = |draft: &mut Draft<'_>, (deliveries, cursor): (Vec<_>, _)| {
-            draft.store.state.is_snapshot_outdated |= !deliveries.is_empty();
+            let has_payments = !deliveries.is_empty();
+            draft.store.state.is_snapshot_outdated |= has_payments;
             draft.inputs.extend(deliveries.into_iter().map(|delivery| Input::Receive(Box::new(delivery))));
-            Ok(RequestSearch { cursor, is_ledger_quiet: draft.engine.network.get_shared().is_ledger_quiet() })
+            Ok((
+                RequestSearch { cursor, is_ledger_quiet: draft.engine.network.get_shared().is_ledger_quiet() },
+                has_payments,
+            ))
         };
-        self.apply_read(|| self.engine.network.search_requests(cursor, &list_tags), apply).await
+        let (search, has_payments) =
+            self.apply_read(|| self.engine.network.search_requests(cursor, &list_tags), apply).await?;
+        // No mailbox may have these payments, so a restore depends on the snapshot. The listener repeats a failed upload.
+        if has_payments {
+            tokio::time::timeout(self.get_delivery_timeout(), self.store_snapshot()).await.ok();
+        }
+        Ok(search)
     }
 
     /// Waits for the payment that shares a key with `id`, after queuing `instruction` if one is given.
