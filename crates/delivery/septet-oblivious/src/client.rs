@@ -67,6 +67,7 @@ pub(crate) struct State {
     pub shuffle_time: Option<Instant>,
     pub health: Health,
     pub hedge_budget: HedgeBudget,
+    pub uplink: crate::uplink::Uplink,
     statistics: Statistics,
 }
 
@@ -110,6 +111,7 @@ impl ObliviousClient {
             shuffle_time: None,
             health,
             hedge_budget: HedgeBudget::new(),
+            uplink: Default::default(),
             statistics,
         };
         state.update_relays(&options.dialer);

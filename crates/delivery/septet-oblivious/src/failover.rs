@@ -197,6 +197,7 @@ impl ObliviousClient {
         request: &Request<Bytes>,
     ) -> Result<Response<Bytes>, AttemptError> {
         let send_time = relay.pacer.wait_for_turn().await;
+        let _upload = self.start_upload(request.body().len());
         let result = relay.send_request(self, destination, request).await;
         match &result {
             Ok(_) => relay.pacer.record_response(),
@@ -238,6 +239,11 @@ impl ObliviousClient {
                 biased;
                 call = calls.next() => call,
                 () = sleep_until(hedge_time), if self.request_options.relay_index.is_none() => {
+                    // Other requests must not postpone the first hedge for ever.
+                    if self.may_be_uploading() && Instant::now() + self.options.timeout / 2 < deadline {
+                        is_attempt_due = false;
+                        continue;
+                    }
                     let is_silent = count_received_bytes() < received_size + MIN_PROGRESS_BYTES;
                     schedule.attempts.iter().filter(|_| is_silent).for_each(|attempt| schedule.suspect_destination(attempt));
                     is_attempt_due = (is_silent || schedule.demote_overdue_relay())

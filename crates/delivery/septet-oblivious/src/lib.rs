@@ -23,6 +23,7 @@ mod relay;
 pub mod resources;
 mod secret;
 mod statistics;
+mod uplink;
 
 pub use body::{BodyError, read_body};
 pub use client::{ObliviousClient, RelayOptions, RequestOptions};

@@ -193,6 +193,12 @@ impl ApiClient {
         self.0.upload_end.lock().is_some_and(|time| Instant::now() < time)
     }
 
+    /// Returns whether a request in flight may be waiting behind the uploads of other clients of the same link.
+    pub fn may_be_queued(&self) -> bool {
+        let detour = self.0.detour.as_ref().filter(|_| self.0.request_count.load(Ordering::Relaxed) > 0);
+        detour.is_some_and(|detour| detour.tunnel.may_be_uploading())
+    }
+
     /// Returns the bytes of the only request in flight, including those of an incomplete frame, or zero if there are several.
     fn count_stream_bytes(&self) -> usize {
         let is_only_request = self.0.request_count.load(Ordering::Relaxed) == 1;

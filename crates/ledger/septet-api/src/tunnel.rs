@@ -18,6 +18,9 @@ pub struct TunnelOptions {
 
 /// Carries the requests of an [`ApiClient`](crate::ApiClient), with its own limits on their time and size.
 pub trait Tunnel: Send + Sync {
+    /// Returns whether a slow link may still be sending the padded requests of this or another tunnel.
+    fn may_be_uploading(&self) -> bool;
+
     /// Returns the worker's response to `request`, whose URI is a path.
     ///
     /// It fails with [`ClientError::Connection`] only if none of its routes has accepted a connection.

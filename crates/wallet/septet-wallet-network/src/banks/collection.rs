@@ -61,7 +61,11 @@ impl Banks {
             if report_time.take_if(|time| *time <= now).is_some() {
                 self.report_delay(&failures);
             }
-            schedule.limit_transfers(now, |bank| self.is_sending(bank) || self.may_be_uploading(bank));
+            let may_be_queued =
+                |bank: BankId| self.workers[bank.to_index()].lock().iter().any(ApiClient::may_be_queued);
+            schedule.limit_transfers(now, |bank| {
+                self.is_sending(bank) || self.may_be_uploading(bank) || may_be_queued(bank)
+            });
             for attempt in schedule.start_attempts(now) {
                 failures.record_attempt(attempt);
                 calls.push(self.call_bank(attempt, &request));

@@ -22,6 +22,10 @@ pub(super) struct RelayTunnel {
 }
 
 impl Tunnel for RelayTunnel {
+    fn may_be_uploading(&self) -> bool {
+        self.relays.may_be_uploading()
+    }
+
     fn send_request(
         &self,
         request: Request<Bytes>,
