@@ -28,6 +28,8 @@ From 1 to 730 entries/s, an operation within 4.5 s of a sync or of the previous 
 A payer who has been idle for 4.5 s waits for nothing. That needed one exception. Below 256 entries/s, a wallet does not wait for the neighbors of its new state, so nearly every payment completes a path at the banks, and a delay after
 that read would have hit every payer. A read that all payers make marks none, so it has no delay if the wallet has a part of the path. It shows a cover of at least 10,000 operations, which the threat model now says.
 
+At 60 other payments/s, nine `pay` commands that each followed 5 s of idleness took 0.5 to 0.9 s, and four that followed each other took 2.2 to 3.4 s. That was a development build with real proofs, on 32 cores at a load average of 170.
+
 ## Tests
 
 The unit tests in `septet-wallet-network/src/activity.rs`, and `waits_without_long_polls_after_recent_payments`. The original case takes over a minute at 900 payments/s, so it is not in `tests/cases`.
