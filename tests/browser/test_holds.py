@@ -266,6 +266,7 @@ def test_executes_a_signed_batch(
     assert [row["case_number"] for row in report["rows"]] == ["EN-11", "EN-13 <b>"]
 
     check_balance(consoles, debtor, "EN-11")
+    expect_text(consoles.open_page(1, "maker", "/orders?view=all&search=en 12"), "BATCH-7")
     page = consoles.open_page(1, "maker", order_path)
     click_link(page, "Open the rows")
     check_page(page, "batch-rows", "Caught 550.00\xa0EUR")

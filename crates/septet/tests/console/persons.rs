@@ -275,3 +275,19 @@ async fn lists_a_possible_match_without_its_record() {
     let arguments = arguments.replace(&format!("--accounts-of {order_id}"), &similar_name.to_string());
     run_successfully(&consoles, &format_order_command(1, "maker", &arguments));
 }
+
+/// A change of the result key, and a restore, both remove the result files.
+#[tokio::test(flavor = "multi_thread")]
+async fn keeps_an_answer_that_its_bank_cannot_repeat() {
+    let mut consoles = Consoles::start().await;
+    let account_id = register_person(&consoles, 3, 1, ["Anna Berg", "1985-03-04", "T1"]).await;
+    let order_id = consoles.propose_order(&create_request("P-1", ["", "", "T1"]), &APPROVERS).await;
+    wait_for_result(&consoles, order_id, 7).await;
+    consoles.kill_console(3);
+    consoles.kill_console(1);
+    fs::remove_dir_all(consoles.get_data_directory(1).join("results")).unwrap();
+    consoles.start_console(1);
+    let get_result = async || consoles.get_maker(1).get_person_accounts(order_id).await;
+    wait_until("the result", async || get_result().await.is_ok()).await;
+    assert_eq!(list_accounts(&get_result().await.unwrap()), [(1, 3, account_id)]);
+}

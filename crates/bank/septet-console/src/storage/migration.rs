@@ -38,6 +38,8 @@ pub(super) const CONTENT_STEPS: &[&str] = &[
     // After release 0.2.0.
     include_str!("schema/content_inputs.sql"),
     include_str!("schema/content_index_key.sql"),
+    // After release 0.4.0.
+    include_str!("schema/content_searches.sql"),
 ];
 
 fn read_version(connection: &Connection) -> rusqlite::Result<usize> {

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use rusqlite::{Connection, Row, params_from_iter};
+use septet_crypto::OrderId;
 
 use super::query_rows;
 use crate::{
@@ -43,12 +44,28 @@ impl Search {
 
     /// Requires the column `search_text` to match `text` as a [`SearchPattern`], or to contain its words.
     pub fn add_words(&mut self, text: &str) -> Result<&mut Self> {
+        Self::check_word_count(text)?;
+        Ok(self.add_filter("matches_search(search_text, ?)", Some(text.trim()).filter(|text| !text.is_empty())))
+    }
+
+    /// Like [`Self::add_words`], but also accepts a row whose column `order_id` is one of `order_ids`.
+    pub fn add_words_or_orders(&mut self, text: &str, order_ids: &[OrderId]) -> Result<&mut Self> {
+        if order_ids.is_empty() || text.trim().is_empty() {
+            return self.add_words(text);
+        }
+        Self::check_word_count(text)?;
+        self.conditions.push("(order_id IN (SELECT value FROM json_each(?)) OR matches_search(search_text, ?))");
+        self.parameters.extend([serde_json::json!(order_ids).to_string(), text.trim().into()]);
+        Ok(self)
+    }
+
+    fn check_word_count(text: &str) -> Result<()> {
         require!(
             text.split_whitespace().count() <= MAX_SEARCH_WORDS,
             InvalidInput,
             "search has more than {MAX_SEARCH_WORDS} words"
         );
-        Ok(self.add_filter("matches_search(search_text, ?)", Some(text.trim()).filter(|text| !text.is_empty())))
+        Ok(())
     }
 
     /// Omits an empty `WHERE`, with which SQLite would count row by row.

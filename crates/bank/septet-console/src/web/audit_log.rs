@@ -41,6 +41,7 @@ async fn show_log(mut session: Session, Query(query): Query<PageQuery>) -> Resul
         &session.officer,
         &query,
         parameters.parse_field("last_entry").ok(),
+        &session.console.order_store.find_indexed_orders(&query.search)?,
     )?;
     // Each view adds an entry, which would shift the other pages unless their links name the end of this list.
     parameters.set_text("last_entry", last_number);

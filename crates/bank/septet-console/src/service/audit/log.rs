@@ -4,7 +4,7 @@ use std::{collections::HashSet, fmt::Display, io::Write, sync::Arc, time::Durati
 
 use parking_lot::Mutex;
 use rusqlite::{Connection, OptionalExtension as _, Row};
-use septet_crypto::{Digest, PublicKey, Signature, SigningKey, hash_value};
+use septet_crypto::{Digest, OrderId, PublicKey, Signature, SigningKey, hash_value};
 
 use super::AuditLog;
 use crate::{
@@ -21,8 +21,15 @@ const ENTRIES_PER_READ: usize = 10_000;
 const ANCHOR_QUERY_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_SEARCH_BYTES: usize = 1000;
 /// A search covers the time as the page prints it, which depends on the time zone and so cannot be stored.
-const SEARCHABLE_ENTRIES: &str = "(SELECT number, time_ms, officer, action, subject, detail, hash, signature,
-                                          search_text || ' ' || format_time(time_ms) AS search_text FROM audit_log)";
+/// It also covers the case of the entry's order, and that of the freeze which the order lifts.
+const SEARCHABLE_ENTRIES: &str = "(
+    SELECT number, time_ms, officer, action, subject, detail, hash, signature,
+           coalesce((SELECT lifts FROM orders WHERE order_id = subject), subject) AS order_id,
+           search_text || ' ' || format_time(time_ms) || coalesce(
+               (SELECT ' ' || own.court || ' ' || own.case_number || coalesce(' ' || lifted.case_number, '')
+                FROM orders own LEFT JOIN orders lifted ON lifted.order_id = own.lifts
+                WHERE own.order_id = subject), '') AS search_text
+    FROM audit_log)";
 
 /// The current minute and the views logged in it. A page that refreshes itself is logged once per minute.
 #[derive(Default)]
@@ -184,11 +191,14 @@ impl AuditLog {
     }
 
     /// Lists the entries up to `last_number`, by default all, newest first. Also returns that number.
+    ///
+    /// The entries of `order_ids`, and of their lifts, match the search text too.
     pub fn list_audit_entries(
         &self,
         officer: &Officer,
         query: &PageQuery,
         last_number: Option<u64>,
+        order_ids: &[OrderId],
     ) -> Result<(Page<AuditEntry>, u64)> {
         officer.check_permission(Permission::ViewAuditLog)?;
         self.log_page_view(officer, "view_audit_log", "", query)?;
@@ -197,7 +207,12 @@ impl AuditLog {
             let last_number = last_number.unwrap_or(entry_count);
             let mut search = Search::new(SEARCHABLE_ENTRIES);
             search.add_filter("number <= CAST(? AS INTEGER)", Some(last_number).filter(|&number| number < entry_count));
-            let page = search.add_words(&query.search)?.read_page(connection, "number DESC", query, read_entry)?;
+            let page = search.add_words_or_orders(&query.search, order_ids)?.read_page(
+                connection,
+                "number DESC",
+                query,
+                read_entry,
+            )?;
             Ok((page, last_number))
         })
     }

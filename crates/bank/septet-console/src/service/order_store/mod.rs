@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use futures::FutureExt as _;
 use septet_crypto::{BankId, OrderId};
+use septet_ledger::Genesis;
 
 pub(crate) use self::records::{
     OrderContent, compute_intake_hash, end_redundant_lifts, find_order, load_order, read_order,
@@ -18,6 +19,7 @@ use crate::{
 
 pub(crate) struct OrderStore {
     bank: BankId,
+    genesis: Arc<Genesis>,
     storage: Arc<Storage>,
     indexing_jobs: JobQueue<Self, OrderId>,
 }
@@ -26,6 +28,7 @@ impl OrderStore {
     pub fn new(environment: &Environment) -> Arc<Self> {
         Arc::new(Self {
             bank: environment.bank,
+            genesis: environment.genesis.clone(),
             storage: environment.storage.clone(),
             indexing_jobs: JobQueue::new(&environment.tasks, "index_targets", 2, |store: &Arc<Self>, id| {
                 async move { store.index_targets(id) }.boxed()

@@ -1,14 +1,19 @@
-//! The index from targets to the orders that name them.
+//! The index from targets, and from the cases of signed batches' rows, to the orders that name them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use septet_crypto::{Digest, OrderId};
+use septet_evidence::holds::SignedBatch;
 use septet_ledger::TargetLabel;
 
 use super::{OrderStore, records::read_order};
 use crate::{
     Result,
-    model::{OrderRecord, Overlap, Page, PageQuery},
+    matching::{SearchPattern, derive_identity_key},
+    model::{OrderRecord, Overlap, Page, PageQuery, has_rows},
     storage::{RowExt as _, StorageKey, query_rows},
 };
 
@@ -36,9 +41,28 @@ fn derive_target_keys(key: &StorageKey, labels: &[TargetLabel]) -> Vec<[u8; 16]>
     })
 }
 
+/// Returns the index key of `case_number`, which its punctuation and letter case do not change.
+fn derive_case_index_key(key: &StorageKey, case_number: &str) -> [u8; 16] {
+    let hash = key.hash_value("septet/console/row-case/v1", &derive_identity_key(case_number)).0;
+    std::array::from_fn(|index| hash[index])
+}
+
 impl OrderStore {
+    /// Returns the index keys of the cases that the rows of an order's signed batch name.
+    fn list_case_keys(&self, order_id: OrderId) -> Result<BTreeSet<[u8; 16]>> {
+        let order = self.load_proposal(order_id)?.proposal.order;
+        if !has_rows(order.get_kind()) {
+            return Ok(BTreeSet::new());
+        }
+        let document = self.load_document(order.document_hash)?;
+        let batch = tokio::task::block_in_place(|| SignedBatch::from_bytes(&document)?.verify(&self.genesis));
+        let case_numbers = batch.iter().flat_map(|batch| &batch.list.rows).filter_map(|row| row.case_number.as_ref());
+        Ok(case_numbers.map(|case_number| derive_case_index_key(&self.storage.key, case_number)).collect())
+    }
+
     pub(super) fn index_targets(&self, order_id: OrderId) -> Result<()> {
-        let target_keys = derive_target_keys(&self.storage.key, &self.load_targets(order_id)?);
+        let mut target_keys = derive_target_keys(&self.storage.key, &self.load_targets(order_id)?);
+        target_keys.extend(self.list_case_keys(order_id)?);
         let (mut chunks, order_id) = (target_keys.chunks(TARGETS_PER_TRANSACTION), order_id.to_string());
         loop {
             let (chunk, is_last_chunk) = (chunks.next().unwrap_or_default(), chunks.len() == 0);
@@ -85,11 +109,26 @@ impl OrderStore {
 
     /// Returns each order that names any of `labels`, with the number that it names.
     pub fn count_shared_targets(&self, labels: &[TargetLabel]) -> Result<BTreeMap<OrderId, usize>> {
+        self.count_shared_keys(&derive_target_keys(&self.storage.key, labels))
+    }
+
+    /// Returns the signed batches with a row of the case `case_number`.
+    pub fn find_batches(&self, case_number: &str) -> Result<Vec<OrderId>> {
+        Ok(self.count_shared_keys(&[derive_case_index_key(&self.storage.key, case_number)])?.into_keys().collect())
+    }
+
+    /// Returns the orders with the target or the row's case that `text` names.
+    pub fn find_indexed_orders(&self, text: &str) -> Result<Vec<OrderId>> {
+        let counts = self.count_shared_targets(&SearchPattern::from_text(text).list_targets())?;
+        Ok(counts.into_keys().chain(self.find_batches(text)?).collect())
+    }
+
+    fn count_shared_keys(&self, target_keys: &[[u8; 16]]) -> Result<BTreeMap<OrderId, usize>> {
         self.storage.content.read(|connection| {
             let mut counts = BTreeMap::<i64, usize>::new();
             let mut find_numbers =
                 connection.prepare_cached("SELECT proposal_number FROM target_index WHERE target_key = ?")?;
-            for target_key in derive_target_keys(&self.storage.key, labels) {
+            for target_key in target_keys {
                 for number in find_numbers.query_map([target_key], |row| row.get(0))? {
                     *counts.entry(number?).or_default() += 1;
                 }

@@ -31,7 +31,8 @@ impl OrderQueue {
         self.search_active_freezes(filter, query).await
     }
 
-    /// Lists recorded orders. The search text is a target, the start of an order id, or words of the case.
+    /// Lists recorded orders. The search text is a target, the start of an order id, words of the case, or the
+    /// case of a signed batch's row.
     fn list_orders(&self, officer: &Officer, filter: &OrderFilter, query: &PageQuery) -> Result<Page<OrderRecord>> {
         officer.check_permission(Permission::ViewOrders)?;
         self.audit_log.log_page_view(officer, "list_orders", filter.view, query)?;
@@ -80,13 +81,14 @@ impl OrderQueue {
     ) -> Result<Page<OrderRecord>> {
         let now_ms = get_time_ms();
         let mut search = create_search(filter, now_ms);
+        let batch_ids = self.order_store.find_batches(&query.search)?;
         if !order_ids.is_empty() {
             search.add_filter("order_id IN (SELECT value FROM json_each(?))", Some(serde_json::json!(order_ids)));
-        } else if pattern.has_id() {
+        } else if pattern.has_id() && batch_ids.is_empty() {
             search
                 .add_filter("(matches_id(order_id, :text) OR matches_search(search_text, :text))", Some(&query.search));
         } else {
-            search.add_words(&query.search)?;
+            search.add_words_or_orders(&query.search, &batch_ids)?;
         }
         self.storage.records.read(|connection| read_queue(connection, search, query, now_ms))
     }

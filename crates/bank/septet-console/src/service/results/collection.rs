@@ -236,6 +236,7 @@ impl Results {
     }
 
     pub fn resume_collections(self: &Arc<Self>) -> Result<()> {
+        self.import_answers()?;
         self.reset_missing_results()?;
         let sql = "SELECT order_id FROM order_states WHERE status = 'collecting'";
         self.collection_jobs.resume_jobs(self, &self.storage.records, sql, (), |row| row.parse_column("order_id"))

@@ -183,11 +183,14 @@ impl Results {
 
     /// Reads the output of [`Self::write_result_file`]. If it is damaged, the result is collected again.
     fn read_result_file<T: BorshDeserialize>(self: &Arc<Self>, order_id: OrderId, extension: &str) -> Result<T> {
-        let value = block_in_place(|| {
+        self.open_result_file(order_id, extension).or_else(|error| self.collect_damaged_result(order_id, &error))
+    }
+
+    fn open_result_file<T: BorshDeserialize>(&self, order_id: OrderId, extension: &str) -> anyhow::Result<T> {
+        block_in_place(|| {
             let sealed_value = septet_config::files::read_file(&self.storage.get_result_path(order_id, extension))?;
             self.storage.key.open_value(&format_result_context(order_id), &sealed_value)
-        });
-        value.or_else(|error| self.collect_damaged_result(order_id, &error))
+        })
     }
 }
 

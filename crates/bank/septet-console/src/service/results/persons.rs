@@ -1,11 +1,16 @@
-//! The results of searches for a person. The console stores the bundle under its storage key.
+//! The results of searches for a person. The console stores the bundle under its storage key, and
+//! the answers in its database.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use septet_crypto::{BANK_COUNT, BankId, OrderId, QUORUM};
+use septet_crypto::{BANK_COUNT, BankId, OrderId, QUORUM, encode};
 use septet_escrow::ResultPublicKey;
 use septet_evidence::person::{PersonBundle, SealedPersonBundle};
 use septet_ledger::OrderKind;
+use septet_messages::person::SignedAnswer;
 use tokio::task::block_in_place;
 
 use super::{ROWS_EXTENSION, Results, check_collected};
@@ -18,6 +23,7 @@ use crate::{
     },
     model::{AnswerStatus, CollectionProgress, FoundAccount, OrderRecord, PersonResult, SearchOutcome, ShareStatus},
     service::Officer,
+    storage::{RowExt as _, query_rows},
     time::get_time_ms,
 };
 
@@ -82,12 +88,54 @@ impl Results {
     pub(super) async fn collect_person(&self, order_id: OrderId) -> Result<()> {
         let mut bundle = self.persons.create_bundle(order_id).await?;
         let order = bundle.verify_order(&self.directory.committees)?;
-        bundle.answers = self.persons.request_answers(&order, &BankId::ALL).await;
+        // A restart of the ledger can have voided the registrations of a stored answer.
+        let stored_answers = self.load_answers(order_id)?.into_iter();
+        bundle.answers = block_in_place(|| {
+            stored_answers.filter(|(bank, signed)| order.verify_answer(*bank, signed).is_ok()).collect()
+        });
+        let answers = self.persons.request_answers(&order, &bundle.list_silent_banks()).await;
+        bundle.answers.extend(answers);
         self.check_answer_count(&bundle.list_silent_banks())?;
         self.store_person_bundle(order_id, &bundle)
     }
 
+    fn load_answers(&self, order_id: OrderId) -> Result<Vec<(BankId, SignedAnswer)>> {
+        let sql = "SELECT answer FROM person_answers WHERE order_id = ?";
+        self.storage
+            .content
+            .read(|connection| query_rows(connection, sql, [order_id.to_string()], |row| row.decode_column("answer")))
+    }
+
+    fn store_answers(&self, order_id: OrderId, bundle: &PersonBundle) -> Result<()> {
+        self.storage.content.write(|connection| {
+            let mut insert = connection.prepare_cached("INSERT OR REPLACE INTO person_answers VALUES (?, ?, ?)")?;
+            for (bank, signed) in &bundle.answers {
+                insert.execute((order_id.to_string(), bank.get(), encode(&(bank, signed))))?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Stores the answers that only a result file has, as release 0.4.0 wrote it.
+    pub(super) fn import_answers(&self) -> Result<()> {
+        let read_id = |row: &rusqlite::Row<'_>| row.parse_column::<OrderId>("order_id");
+        let sql = "SELECT DISTINCT order_id FROM person_answers";
+        let stored_ids =
+            BTreeSet::from_iter(self.storage.content.read(|connection| query_rows(connection, sql, (), read_id))?);
+        let sql = "SELECT order_id FROM orders WHERE person IS NOT NULL AND final_progress IS NOT NULL";
+        for order_id in self.storage.records.read(|connection| query_rows(connection, sql, (), read_id))? {
+            // A missing or damaged file is collected again.
+            if !stored_ids.contains(&order_id)
+                && let Ok(bundle) = self.open_result_file(order_id, ROWS_EXTENSION)
+            {
+                self.store_answers(order_id, &bundle)?;
+            }
+        }
+        Ok(())
+    }
+
     fn store_person_bundle(&self, order_id: OrderId, bundle: &PersonBundle) -> Result<()> {
+        self.store_answers(order_id, bundle)?;
         let progress = CollectionProgress {
             row_count: bundle.list_accounts().count(),
             decrypted_ms: Some(get_time_ms()),
