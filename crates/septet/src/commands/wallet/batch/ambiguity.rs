@@ -126,6 +126,11 @@ pub(super) fn list_ambiguities(selection: &Records<'_, 4>, is_text: bool, curren
     let has_memo_between =
         selection.column_indexes[2].is_some_and(|index| (*payee_index..*amount_index).contains(&index));
     let max_shift_count = if has_memo_between { usize::MAX } else { usize::from(*amount_index > payee_index + 1) };
+    // A number in a preceding column of text can be the start of the amount.
+    let is_text_column = |&index: &u32| {
+        selection.column_indexes[2] == Some(index) || matches_heading(header.get_cell(index), &TEXT_HEADINGS)
+    };
+    let first_index = amount_index.checked_sub(1).filter(is_text_column).unwrap_or(*amount_index);
     let (mut doubtful_rows, mut errors) = (Vec::new(), Vec::new());
     for row in payments {
         let ([_, amount, memo, _], location) = (row.fields, row.get_location());
@@ -138,7 +143,7 @@ pub(super) fn list_ambiguities(selection: &Records<'_, 4>, is_text: bool, curren
         } else if let Some(cause) =
             find_other_reading(row, [*payee_index, *amount_index], can_push_number, currency).filter(|_| is_text)
         {
-            (cause, list_other_amounts(row, *amount_index, max_shift_count, currency))
+            (cause, list_other_amounts(row, [first_index, *amount_index], max_shift_count, currency))
         } else {
             continue;
         };

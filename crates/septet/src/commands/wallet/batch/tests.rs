@@ -374,12 +374,17 @@ fn refuses_errors_that_cancel_in_the_total() {
 #[test]
 fn pays_many_doubtful_rows_whose_errors_cannot_cancel() {
     for (header, cells) in [
-        ("payee,amount,hours", "3000,40"),
-        ("payee,name,amount,hours", "Doe,3000,40"),
-        ("payee,name,amount,gross,tax", "Doe,3000,4000,1000"),
+        ("payee,amount,hours", "$N,$H"),
+        ("payee,name,amount,hours", "Doe,$N,$H"),
+        ("payee,name,amount,gross,tax", "Doe,$N,5000,1000"),
+        ("payee,gross,amount,tax", "5000,$N,1$H0"),
     ] {
-        let text = format!("{header}\n{}", format!("$A,{cells}\n").repeat(1000));
-        assert_eq!(read_with_total(&text, Some("3000000"), &create_currency()).unwrap().instructions.len(), 1000);
+        let format_row = |index: usize| {
+            let cells = cells.replace("$N", &(3000 + index).to_string()).replace("$H", &(10 + index % 89).to_string());
+            format!("\n$A,{cells}")
+        };
+        let text = header.to_owned() + &String::from_iter((0..1000).map(format_row));
+        assert_eq!(read_with_total(&text, Some("3499500"), &create_currency()).unwrap().instructions.len(), 1000);
     }
 }
 
