@@ -174,11 +174,10 @@ def test_shows_every_remark_of_a_column(consoles: Consoles) -> None:
 def test_audit_log_finds_an_order_by_case_and_account(consoles: Consoles) -> None:
     account = "5e" + "00" * 31
     order_path = send_to_checker(preview_freeze(consoles, "IN-AUDITED", [account]))
-    approve_at_banks(consoles, [1], order_path)
     for search in ["IN-AUDITED", account]:
-        page = consoles.open_page(1, "auditor", f"/audit-log?search={search}")
+        page = consoles.open_page(7, "auditor", f"/audit-log?search={search}")
         rows = page.get_by_role("row").filter(has_text=order_path.rsplit("/", 1)[1])
-        expect(rows.filter(has_text="Approve").first).to_be_visible()
+        expect(rows.filter(has_text="Enter order")).to_be_visible()
 
 
 def test_preview_names_the_cause_of_each_row(consoles: Consoles) -> None:

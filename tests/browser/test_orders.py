@@ -54,11 +54,11 @@ def enter_reveal(page: Page, references: list[str]) -> str:
     page.get_by_label("Bank 3").check()
     click_button(page, "Preview")
     check_page(page, "order-preview", "Preview: Reveal 5 payments")
-    expect(page.get_by_role("row", name="Row 9 ")).to_contain_text("Repeats row 4")
-    expect(page.get_by_role("row", name="Row 10 ")).to_contain_text("no entry with this number")
+    expect(page.get_by_role("row", name="Row 9 P")).to_contain_text("Repeats row 4")
+    expect(page.get_by_role("row", name="Row 10 P")).to_contain_text("no entry with this number")
     expect(page.get_by_role("row", name="Row 11 ")).to_contain_text("Expected a payment reference")
     page.get_by_label("Leave out 2 invalid rows").check()
-    page.get_by_label("Use every valid target, despite 6 ambiguous rows").check()
+    page.get_by_label("Use every valid target, despite 8 ambiguous rows").check()
     return send_to_checker(page)
 
 

@@ -11,3 +11,5 @@ Status: fixed
 **Rejected.** Refusing every file with two doubtful rows. That would refuse each `payee,amount,hours` with whole amounts, whose errors can only raise the total.
 
 **Test.** `refuses_errors_that_cancel_in_the_total` and `pays_many_doubtful_rows_whose_errors_cannot_cancel`.
+
+**A failed attempt.** The first search kept every partial sum, and by reading reached its bound on 1,000 rows of `payee,name,amount,hours` with varied hours. Its test had passed because all rows were equal. Errors that all others together cannot cancel are now dropped first.

@@ -8,4 +8,4 @@ Status: fixed
 
 **Fix.** An error value is an invalid payee, and a payment's memo is no label. A skipped row that has the form of a payment needs the total: a note among payments without amounts, or a named total of one payment.
 
-**Test.** `skips_no_payment_whose_payee_is_missing`. The original case was `payroll_skips_row_with_failed_lookup.sh`.
+**Test.** `skips_no_payment_whose_payee_is_missing` and `confirms_a_note_among_requests_without_amounts`. The original case was `payroll_skips_row_with_failed_lookup.sh`.

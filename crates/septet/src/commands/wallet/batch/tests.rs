@@ -414,3 +414,18 @@ fn confirms_a_drawing_unless_it_is_a_graphic_beside_no_payment() {
     assert_refusal(read_shape(2, ""), "an image or a shape over rows 3 to");
     assert_eq!(list_skipped_rows(&read_shape(9, "").unwrap()), [10]);
 }
+
+#[test]
+fn confirms_a_note_among_requests_without_amounts() {
+    let request = septet_wallet::PaymentRequest {
+        address: create_address(1).parse().unwrap(),
+        ledger_prefix: [0; 4],
+        tag: "00".repeat(16).parse().unwrap(),
+        expiry_seconds: u32::MAX.into(),
+        amount: Some(septet_crypto::Amount(5000)),
+        memo: Default::default(),
+    };
+    let text = format!("name;payee;amount\nAnna;{request};");
+    assert_eq!(list_amounts(&read_text(&text).unwrap()), [5000]);
+    assert_refusal(read_text(&format!("{text}\nBen;;")), "row 3 \"Ben\": the row has no payee and no amount");
+}
