@@ -12,7 +12,7 @@ failure. The provisional gap, the awaited host and the start of the scan without
 | Tracking the pair of hosts of each directory | A directory does not name its predecessors. Counting any two hosts is wrong only toward a warning, and only after two faults |
 | One start for all notices | A shop always has an open notice, so it would never advance |
 
-**What the model found.** `mail/tests.rs` runs 4,000 seeds of payments, changes of the directory, wiped and failing hosts, absences, copies and restores against that record. It does not run the driver or real hosts. The first version failed in these ways:
+**What the model found.** `mail/tests.rs` runs 4,000 seeds of payments, changes of the directory, wiped and failing hosts, expiry, absences, copies and restores against that record. It does not run the driver or real hosts. The first version failed in these ways:
 
 - A wiped host got version 1 again from a restored copy, so an older copy ignored that snapshot. The first version now follows from the hour. The time in milliseconds would let the later of two concurrent copies overwrite the other.
 - One merge removed a finished host and the next added it again, and the page's version was kept without its cursor.
@@ -20,5 +20,7 @@ failure. The provisional gap, the awaited host and the start of the scan without
 - An old copy counted the removal of a host as a loss, although another copy had drained it.
 - A mailbox that is empty after a loss cannot show a second loss, so it counts as losing until it has a snapshot.
 - A snapshot dropped the version that another copy had claimed for a failing host.
+
+It fails within 200 seeds for each of five restored faults: a former host is dropped unread, a restore reads only the current hosts, a missed directory is ignored, a new host gets no snapshot, and any snapshot excuses missing messages.
 
 **Cost.** A snapshot grows by about 130 bytes for each host. An ordinary payment or sync has no further request.
