@@ -69,6 +69,7 @@ A late payment can be repeated, and escaped money cannot be recovered. Each free
 sequenced by the first block that is at least 3 s after the last invalidation.
 
 **Cost.** While freezes of new accounts follow each other within 3 s, a wallet that needs over 3 s to prove completes no payment, and one that needs over 1.5 s can fail to. Before, that began at 12 s.
+`starves_no_payer_during_thousands_of_freezes` is unchanged and passed, on a heavily loaded machine, with all 756 payments acknowledged. A real wallet that is too slow now passes it only if the 2,000 freezes end before its timeout.
 
 ## Tests
 
