@@ -499,6 +499,31 @@ async fn rejects_no_batch_whose_approval_has_begun() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn discards_the_rejection_of_a_batch_whose_anchor_follows_the_approval() {
+    let mut consoles = Consoles::start().await;
+    let account_id = consoles.register_customer(1).await;
+    let batch = create_batch("Batch", account_id, [1, MAKER_DAILY_LIMIT]);
+    let number = request_batch(&consoles, consoles.get_maker(1), &batch).await;
+    create_backup(&consoles, "waiting");
+
+    // One database stores a rejection that it cannot anchor, and the other credits the batch.
+    let worker = ProcessId::new(to_bank(1), Role::Worker);
+    consoles.cluster.kill_processes(|process| process == worker);
+    assert_eq!(get_error_code(consoles.get_checker(1).reject_transfer(number).await), Some(ErrorCode::Unavailable));
+    create_backup(&consoles, "rejected");
+    consoles.kill_console(1);
+    consoles.cluster.start_process(worker).unwrap();
+    restore_backup(&mut consoles, "waiting").await;
+    let approval = consoles.get_checker(1).approve_transfer(number).await.unwrap();
+    assert_eq!(approval.credited_amount, Amount(1 + MAKER_DAILY_LIMIT));
+
+    restore_backup(&mut consoles, "rejected").await;
+    let checker = consoles.get_checker(1);
+    assert_eq!(get_error_code(checker.reject_transfer(number).await), Some(ErrorCode::Conflict));
+    assert_eq!(checker.approve_transfer(number).await.unwrap().credited_amount, Amount::ZERO);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 #[ignore = "a benchmark"]
 async fn measure_bulk_deposits() {
     let consoles = Consoles::start().await;

@@ -13,6 +13,7 @@ use crate::{
         audit::AuditWriter,
         officers::{replace_credentials, totp},
         orders::clear_open_reviews,
+        transfers::compute_unused_request_number,
     },
     storage::{Storage, query_rows},
     time::MAX_TIME_MS,
@@ -21,11 +22,11 @@ use crate::{
 /// This file in the bank's directory says that a console has served, which a replaced `console/` cannot tell.
 const START_MARKER_NAME: &str = "console-started";
 
-/// Continues the request numbers at `block_time_ms`, so that none that a checker has read gets a new meaning.
+/// Continues the request numbers after `block_time_ms`, so that none that a checker has read gets a new meaning.
 fn skip_lost_request_numbers(connection: &Connection, block_time_ms: u64) -> Result<()> {
     let sql = "DELETE FROM sqlite_sequence WHERE name = 'transfer_requests' RETURNING seq";
     let last_number: Option<u64> = connection.query_one(sql, (), |row| row.get(0)).optional()?;
-    let number = last_number.unwrap_or(0).max(block_time_ms);
+    let number = last_number.unwrap_or(0).max(compute_unused_request_number(block_time_ms));
     Ok(connection.execute("INSERT INTO sqlite_sequence VALUES ('transfer_requests', ?)", [number]).map(drop)?)
 }
 

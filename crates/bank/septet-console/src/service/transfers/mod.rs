@@ -28,7 +28,7 @@ pub(crate) use self::{
     open_payouts::{Withdrawal, has_payout_record},
     payout_notes::{get_noted_withdrawal, is_return_note},
     rejections::encode_rejection,
-    request_states::read_state,
+    request_states::{compute_unused_request_number, read_state},
     returns::{UNPAID_CONFIRMATION_ADVICE, get_returned_reference},
 };
 use crate::{

@@ -13,7 +13,7 @@ use crate::{
     time::{get_block_time_ms, get_time_ms},
 };
 
-/// Less than any block's time in milliseconds.
+/// Less than any number at which a second start has continued.
 const MAX_CONSECUTIVE_NUMBER: u64 = 1 << 40;
 /// Keeps the numbers below 2^53, which JSON parsers read exactly, until the year 2106.
 const NUMBERS_PER_SECOND: u64 = 1 << 21;
@@ -110,7 +110,12 @@ fn generate_request_number(last_number: u64, time_ms: u64) -> u64 {
     if last_number < MAX_CONSECUTIVE_NUMBER {
         return last_number + 1;
     }
-    last_number.max(time_ms / 1000 * NUMBERS_PER_SECOND) + rand::random_range(1..NUMBERS_PER_SECOND / 2)
+    last_number.max(time_ms / 1000 * NUMBERS_PER_SECOND) + rand::random_range(1..NUMBERS_PER_SECOND / 8)
+}
+
+/// Returns a number after those that a lost database has used until the block time `time_ms`, at 8 requests a second.
+pub(crate) fn compute_unused_request_number(time_ms: u64) -> u64 {
+    (time_ms / 1000 + 1) * NUMBERS_PER_SECOND
 }
 
 pub(super) fn insert_request(
@@ -190,6 +195,6 @@ mod tests {
         let [first, second] = [(); 2].map(|()| Vec::from_iter(list_numbers().skip(1).take(3)));
         assert_ne!(first, second);
         assert!(first.is_sorted_by(|earlier, later| earlier < later) && first[2] < 1 << 53);
-        assert!(generate_request_number(time_ms, time_ms + 1_000) > first[2]);
+        assert!(compute_unused_request_number(time_ms) > first[2]);
     }
 }
