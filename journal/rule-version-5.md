@@ -15,7 +15,7 @@ unfreezes and lifts release. From version 5:
 
 1. A release that names an account of a queued routine hold joins the routine queue. The accounts of an unfreeze are those of its active or queued freeze.
 2. When that queue is due, a release moves to the freeze queue if that restricts one of its accounts. Otherwise it is sequenced in its turn.
-3. A seizure's row is refused as `stale_version` if a lift in either queue names its hold, as it would be after that lift.
+3. A seizure's row is refused as `stale_version` if either queue has a lift of its hold, or a hold of its account with a lower priority number, as it would be after that order.
 4. The freeze interval is always `freeze_interval_ms`.
 
 ## Argument
@@ -27,6 +27,9 @@ to show. A seizure is never queued, so `R` is otherwise in one of the two queues
 - `R` is in the freeze queue, and `L` does not join the routine queue. Then `L` joins the freeze queue behind `R`, as under version 4.
 - `R` is in the freeze queue, and `L` joins the routine queue. When that is drained, `R` is either sequenced, or still queued, and then `L` moves behind it (rule 2).
 
+**No seizure takes what an earlier order would have kept from it.** What a hold has caught depends on its own amount and on the holds that rank before it. A queued order can lower it only by lifting that hold, or by adding one
+of a better rank. A queued hold gets a later cutoff than every active one, so it ranks better only with a lower priority number. Rule 3 refuses exactly these rows, also if the ledger will refuse the queued row. It reads only the state before the seizure.
+
 **A queued order still cannot fail.** A lift's rows can be refused, as before, but the order gets its entry. An unfreeze needs its freeze to be active at its turn. That
 freeze is active or queued at its arrival. If it is queued, it restricts the unfreeze's own accounts, so the cases above put it first. No other unfreeze can lift it
 meanwhile, because `lifted_in_queue` has its id from the arrival until `lift_freeze`, whichever queue the unfreeze is in. A release reserves no capacity of the freeze list.
@@ -35,7 +38,7 @@ meanwhile, because `lifted_in_queue` has its id from the arrival until `lift_fre
 It waits at most one hold interval and one freeze interval. No restriction waits for a release, and releases discard no roots, so wallets see no further invalidation.
 
 **The queue stays bounded.** Lifts have 200,000 rows of their own (`hold_queue_full`), so they displace no hold. The queue has at most one unfreeze for each freeze. The test for a common account uses a set of
-the queued accounts, so it costs the release's accounts times a logarithm. The set and the count of the lifts' rows are derived when a state is decoded. Rule 3 reads the queued lifts once for each accepted seizure.
+the queued accounts, so it costs the release's accounts times a logarithm. The set and the count of the lifts' rows are derived when a state is decoded. Rule 3 reads the queued lifts and holds once for each accepted seizure.
 
 **History replays unchanged.** Rules 1 and 3 and the end of `queued_hold` for lifts test the version. Without rule 1 the routine queue has no release, so rule 2 does nothing. `lifted_in_queue` was cleared when the
 freeze queue was drained, and now each unfreeze removes its own id. Every drained unfreeze is applied in the same step, so the state after that step is equal, also for version 1's unfreeze of an
@@ -61,6 +64,7 @@ is part of the earlier hold's order, so it does not wait for a renewal: a renewa
 
 **A review** by another model found two faults in the first version, whose argument said that any later restriction "only blocks more". A seizure is irreversible, and it passed a queued lift of its own hold, which rule 3 now prevents.
 Rejecting the whole seizure until the lift is sequenced would refuse the same row, and delay up to 30,000 others. And lifts shared the holds' limit, so they could delay a hold by a whole interval.
+A second review found that a seizure [also passed a queued hold of a better priority](bugs/fixed/seizure-passes-queued-hold.md).
 
 ## The freeze interval
 

@@ -219,6 +219,11 @@ impl Order {
         is_restriction.then(|| self.list_affected_accounts()).into_iter().flatten()
     }
 
+    /// Returns the rows of a hold, and none for another kind.
+    pub(crate) fn get_hold_rows(&self) -> &[HoldRow] {
+        if let OrderAction::Hold { rows, .. } = &self.action { rows } else { &[] }
+    }
+
     /// Returns the rows of a lift of holds, and none for another kind.
     pub(crate) fn get_lift_rows(&self) -> &[LiftRow] {
         if let OrderAction::LiftHold { rows } = &self.action { rows } else { &[] }

@@ -7,7 +7,10 @@ use crate::{
     RuleVersion, SeizureRow,
 };
 use septet_crypto::{AccountId, Amount, OrderId, hash_value};
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 /// Most holds that expire in one block. The others follow in the next blocks.
 const MAX_BLOCK_EXPIRIES: usize = 2_048;
@@ -23,14 +26,24 @@ impl LedgerState {
         self.freezes.list_queued_orders().chain(self.extension.holds.list_queued_orders())
     }
 
-    /// From version 5, returns the holds of `rows` that a queued lift names.
-    fn select_lifted_holds(&self, rows: &[SeizureRow]) -> BTreeSet<(HoldId, AccountId)> {
+    /// From version 5, returns the holds of `rows` that a queued lift names, or that a queued hold will outrank.
+    fn select_stale_holds(&self, rows: &[SeizureRow]) -> BTreeSet<(HoldId, AccountId)> {
         if self.get_rule_version() < RuleVersion::V5 {
             return BTreeSet::new();
         }
         let seized_holds = BTreeSet::from_iter(rows.iter().map(|row| (row.hold_id, row.account)));
         let lift_rows = self.list_queued_orders().flat_map(|(_, order)| order.get_lift_rows());
-        lift_rows.map(|row| (row.hold_id, row.account)).filter(|hold| seized_holds.contains(hold)).collect()
+        let lifted_holds = lift_rows.map(|row| (row.hold_id, row.account)).filter(|hold| seized_holds.contains(hold));
+
+        let mut min_queued_priorities = BTreeMap::from_iter(rows.iter().map(|row| (row.account, u16::MAX)));
+        for row in self.list_queued_orders().flat_map(|(_, order)| order.get_hold_rows()) {
+            min_queued_priorities.entry(row.account).and_modify(|priority| *priority = row.priority.min(*priority));
+        }
+        let outranked_holds = seized_holds.iter().copied().filter(|(hold_id, account)| {
+            let mut holds = self.extension.holds.get_account(account).into_iter().flat_map(|holds| &holds.holds);
+            holds.find(|hold| hold.id == *hold_id).is_some_and(|hold| min_queued_priorities[account] < hold.priority)
+        });
+        lifted_holds.chain(outranked_holds).collect()
     }
 
     /// Rejects a lift or seizure that would be sequenced before one of its holds. It can be submitted again.
@@ -97,10 +110,10 @@ impl LedgerState {
     ) -> Vec<OrderEffect> {
         let (sequence, time_ms, initial) =
             (self.get_next_sequence(), self.checkpoint.time_ms, self.extension.holds.clone());
-        let lifted_holds = self.select_lifted_holds(rows);
+        let stale_holds = self.select_stale_holds(rows);
         let seize_hold = |row: &SeizureRow| {
-            // No order undoes a seizure, so it must not pass the lift, which would have changed the account's version.
-            require(!lifted_holds.contains(&(row.hold_id, row.account)), RowRefusal::StaleVersion)?;
+            // No order undoes a seizure, so it must not pass the queued order, which would have changed the account's version.
+            require(!stale_holds.contains(&(row.hold_id, row.account)), RowRefusal::StaleVersion)?;
             let result = self.extension.holds.seize_hold(row, &initial, sequence, time_ms);
             result.inspect(|_| self.publish_amounts(row.account))
         };

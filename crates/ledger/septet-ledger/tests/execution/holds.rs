@@ -312,6 +312,22 @@ fn refuses_only_the_row_of_a_seizure_whose_lift_waits_for_a_freeze() {
 }
 
 #[test]
+fn seizes_no_hold_that_a_queued_hold_outranks() {
+    for (rule_version, is_urgent) in [(RuleVersion::V4, false), (RuleVersion::V5, false), (RuleVersion::V5, true)] {
+        let (mut bank, account) = (create_bank_under_rules(rule_version), derive_account(1));
+        bank.assert_accepted(&bank.create_registration(COURT));
+        let create_row = |account, priority| HoldRow { priority, ..create_hold_row(account, 5) };
+        let hold = create_hold(&bank, is_urgent, [9, 10, 11].map(|priority| create_row(account, priority)));
+        bank.assert_accepted(&hold);
+        let queued_rows = [create_row(account, 200), create_row(account, 10), create_row(derive_account(2), 0)];
+        assert_eq!(bank.submit_operation(&create_hold(&bank, is_urgent, queued_rows)), Outcome::Queued);
+        let seizure = create_seizure(&bank, account, &[0, 1, 2].map(|index| (get_hold_id(&bank, &hold, index), 5)));
+        let expected = if rule_version == RuleVersion::V4 { Ok(5) } else { Err(RowRefusal::StaleVersion) };
+        assert_eq!(commit_rows(&mut bank, &seizure), [Ok(5), Ok(5), expected], "{rule_version:?}, {is_urgent}");
+    }
+}
+
+#[test]
 fn ranks_holds_by_priority_and_then_by_age() {
     let (mut bank, account) = (create_bank(), derive_account(1));
     let ids = [(100, 5), (200, 1), (300, 5)]
