@@ -6,7 +6,7 @@ Only attempts had an expiry, so a saved payment could be made at any later time,
 |---|---|---|
 | Which clock | Block time. `pay` has read a checkpoint before it saves the payment, so that costs no request | A restored machine can have the clock of its snapshot |
 | How long | One anchor lifetime. A proof that starts within it can commit for one more, and the failure waits for that or consumes the state | |
-| A repeated command | Renews the lifetime, under the same id | Failing the payment and starting another gave an unnamed one a new id, and `sync` then reported the first as unpaid |
+| A repeated command | Renews the lifetime, under the same id, [unless it has another request](bugs/fixed/reissued-request-renews-first-request.md) | Failing the payment and starting another gave an unnamed one a new id, and `sync` then reported the first as unpaid |
 | A batch | Each row's lifetime starts with its first witness. A load forgets the unstarted rows anyway | We first started all lifetimes with the command, and the model's payroll of 1,000 rows paid 714 |
 | A payment of 0.4.0 | Expires with its submissions, or at once if it has none | Nothing tells its age |
 

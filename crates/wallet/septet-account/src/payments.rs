@@ -188,11 +188,12 @@ impl Payments {
         self.waiting.values().any(|id| !self.pending[id].call.is_commanded)
     }
 
-    /// Ends the lifetime of each payment that no command has asked for since the wallet was loaded, unless `is_kept`.
-    pub fn expire_resumed_payments(&mut self, step: &mut Step, is_kept: impl Fn(PaymentId) -> bool) {
-        for (&id, payment) in &mut self.pending {
-            if !payment.call.is_commanded && payment.call.expiry_ms != Some(0) && !is_kept(id) {
-                payment.call.expiry_ms = Some(0);
+    /// Lets each payment that no command has asked for since the wallet was loaded expire by `get_max_expiry_ms`.
+    pub fn expire_resumed_payments(&mut self, step: &mut Step, get_max_expiry_ms: impl Fn(PaymentId) -> u64) {
+        for (&id, payment) in self.pending.iter_mut().filter(|(_, payment)| !payment.call.is_commanded) {
+            let max_expiry_ms = get_max_expiry_ms(id);
+            if payment.call.expiry_ms.is_none_or(|expiry_ms| expiry_ms > max_expiry_ms) {
+                payment.call.expiry_ms = Some(max_expiry_ms);
                 payment.write_record(step);
             }
         }
@@ -316,10 +317,14 @@ impl Payments {
         let is_failing = self.failing.contains(&id);
         let payment = self.pending.get_mut(&id).expect("a resolved id is pending");
         // A repeated command starts a new lifetime, and the expiry or the freeze of an earlier one does not end it.
-        payment.call.expiry_ms = payment.call.expiry_ms.zip(call.expiry_ms).map(|(first, second)| first.max(second));
-        payment.call.is_commanded |= call.is_commanded;
+        // One with a reissued request has the same terms, but does not ask for the payment of the first request.
+        let is_repetition = call.instruction.recipient == payment.call.instruction.recipient;
+        if is_repetition {
+            payment.call.expiry_ms = payment.call.expiry_ms.zip(call.expiry_ms).map(|(old, new)| old.max(new));
+            payment.call.is_commanded |= call.is_commanded;
+        }
         let is_outdated = matches!(payment.failure, Some(Failure::AnchorExpired | Failure::Frozen));
-        let is_renewed = is_failing && is_outdated && call.is_commanded;
+        let is_renewed = is_repetition && is_failing && is_outdated && call.is_commanded;
         if payment.list_calls().all(|other| other.result_id != call.result_id) {
             self.keys.insert((call.instruction.id.get_caller_key(), id));
             payment.joined_calls.push(call);
@@ -459,7 +464,12 @@ impl Payments {
             // Until the user has seen this failure, a repetition takes the same id, which shows that it is outdated.
             step.report_event(Event::Abandoned(payment.call.instruction.clone().into(), failure));
         }
-        payment.list_calls().for_each(|call| step.report_event(Event::Failed(call.result_id, failure)));
+        for call in payment.list_calls() {
+            // No attempt has checked another request, so its command must queue it again, as after an expiry.
+            let is_untried = call.instruction.recipient != payment.call.instruction.recipient
+                && matches!(failure, Failure::Expired | Failure::Frozen);
+            step.report_event(Event::Failed(call.result_id, if is_untried { Failure::AnchorExpired } else { failure }));
+        }
     }
 
     /// Answers the joined calls that another payment has paid. The payment `id` itself stays pending.

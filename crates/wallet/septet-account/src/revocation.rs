@@ -32,10 +32,10 @@ pub(crate) fn find_submission_expiry_ms(chains: &Chains, id: PaymentId) -> Optio
 
 /// Applies a sign of another copy.
 ///
-/// That copy may have reported any saved payment as failed, so each needs a new command. The exception is one whose
-/// submission can still commit, because no copy reports a failure before that.
+/// That copy may have reported any saved payment as failed, so each needs a new command. A submitted one continues
+/// while its submission can commit, because no copy reports a failure before that.
 pub(crate) fn record_copy(account: &mut Account, step: &mut Step) {
-    account.payments.expire_resumed_payments(step, |id| find_submission_expiry_ms(&account.chains, id).is_some());
+    account.payments.expire_resumed_payments(step, |id| find_submission_expiry_ms(&account.chains, id).unwrap_or(0));
     // No copy can have submitted a payment before the opening.
     if account.chains[Subaccount::MAIN].head.is_some() {
         if account.progress.other_attempts == OtherAttempts::Absent {

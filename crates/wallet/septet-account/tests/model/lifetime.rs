@@ -142,3 +142,58 @@ fn reports_an_imported_payment_that_this_version_refuses() {
     world.wallets[PAYER].inputs.push(Input::Import(FirstCircuitHistory { pending, ..Default::default() }.into()));
     assert_eq!(run_pending_payments(&mut world), [Err(Failure::Unsupported)]);
 }
+
+/// The first request has expired or is still open, and its payment was submitted or only saved.
+#[test]
+fn renews_no_payment_by_a_command_with_another_request() {
+    for (is_open, is_submitted) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut world = create_world(Settings::default(), 100);
+        let expiry_seconds = if is_open { u64::MAX } else { (world.ledger.time_ms + ANCHOR_LIFETIME_MS) / 1_000 };
+        let [first, second] = [(0, expiry_seconds), (1, u64::MAX)]
+            .map(|(number, expiry)| pay_request(&world.create_request(1, number, 30, expiry)).with_id(create_id(1)));
+        world.pay_instructions(PAYER, vec![first]);
+        world.run_steps();
+        if is_submitted {
+            world.run_until(has_submission);
+        }
+        world.messages.clear();
+        world.restart_wallet(PAYER);
+        world.ledger.time_ms += 2 * ANCHOR_LIFETIME_MS;
+        assert_eq!(run_payments(&mut world, PAYER, vec![second.clone()]), [Err(Failure::AnchorExpired); 2]);
+        // The driver repeats a command that has got that failure.
+        assert_eq!(run_payments(&mut world, PAYER, vec![second.clone()]), [Ok(30)]);
+        let payment = world.get_account(PAYER).find_payment(&world.wallets[PAYER].disk, second.id).unwrap();
+        assert_eq!(payment.unwrap().id, second.id);
+    }
+}
+
+#[test]
+fn reports_the_expiry_of_a_request_only_for_that_request() {
+    let mut world = create_world(Settings::default(), 100);
+    let [first, second] = [(0, (world.ledger.time_ms + ANCHOR_LIFETIME_MS / 4) / 1_000), (1, u64::MAX)]
+        .map(|(number, expiry)| pay_request(&world.create_request(1, number, 30, expiry)).with_id(create_id(1)));
+    world.pay_instructions(PAYER, vec![first]);
+    world.run_steps();
+    world.restart_wallet(PAYER);
+    world.ledger.time_ms += ANCHOR_LIFETIME_MS / 2;
+    assert_eq!(run_payments(&mut world, PAYER, vec![second]), [Err(Failure::Expired), Err(Failure::AnchorExpired)]);
+}
+
+/// The repetition has renewed the lifetime, and the frozen account has consumed no state before it reported the failure.
+#[test]
+fn pays_no_renewed_payment_from_an_old_copy_after_its_submission_has_expired() {
+    let mut world = create_world(Settings::default(), 100);
+    lose_submission(&mut world);
+    set_restriction(&mut world, Restriction::Frozen);
+    world.ledger.time_ms += ANCHOR_LIFETIME_MS * 2 / 3;
+    world.pay_instructions(PAYER, vec![create_payment(1, 1, 30)]);
+    world.run_steps();
+    let backup = world.wallets[PAYER].disk.clone();
+    world.run_until(|world| world.wallets[PAYER].events.iter().any(|event| matches!(event, Event::Failed(..))));
+    assert_eq!(take_results(&mut world, PAYER), [Err(Failure::Frozen)]);
+    set_restriction(&mut world, Restriction::Unrestricted);
+    world.messages.clear();
+    world.replace_disk(PAYER, backup);
+    assert_eq!(run_pending_payments(&mut world), [Err(Failure::AnchorExpired)]);
+    assert_eq!(count_payments(&world), 0);
+}
