@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** The command acknowledged the payment, and then waited for up to 12 s. It could also still fail in closing the wallet.
 
-**Fix.** The acknowledgement is the last step. From then on the process ignores SIGHUP, SIGINT and SIGTERM, and an error is only a notice. SIGKILL or a power loss in the milliseconds between that write and the exit still leaves a command that has printed its result and counts as ended: no program can make its last write and its exit atomic.
+**Fix.** The acknowledgement is the last step. From then on the process ignores SIGHUP, SIGINT and SIGTERM, and an error is only a notice. SIGKILL or a power loss between that write and the exit [remains](../open/pay-killed-in-its-exit.md).
 
 **Test.** `repeats_no_payment_whose_command_was_killed_after_its_output`, and the case `pay_interrupted_after_output_pays_twice.sh`.
