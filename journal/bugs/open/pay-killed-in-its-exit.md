@@ -2,7 +2,7 @@
 
 Status: open. It is the remainder of [a fixed bug](../fixed/killed-pay-counts-as-ended.md).
 
-**Found** by a model reviewing that fix, which killed `pay` at evenly spaced times and repeated each killed command.
+**Found** by a model reviewing that fix, which killed `pay` at random times and repeated each killed command. Of 64 kills, 2 led to a second payment, both after the output.
 
 **Symptom.** `pay` without a request or an `--id` has printed its result, and then gets SIGKILL, or the machine loses power. Its caller sees an interruption and repeats it, which pays again.
 
