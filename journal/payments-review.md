@@ -20,6 +20,8 @@ Each of these ran once, on the real programs.
 
 The changed tests of the wallet's faults, freezes, old copies and ids are as strict as before, given that a frozen account now reports `pending` after a crash.
 
+`satisfies_the_circuits_through_faults` had begun to fail when the random test gained restores from a snapshot: its only seed paid 8 ids, and it requires more than 10. Over 24 seeds the wallets paid 526 ids with those restores and 533 without, so only the draws had changed. It now runs that seed and the next two, and requires more than 30.
+
 ## Not tried
 
 The bindings, the linked directories and the order of webhooks were only read, and no wallet ran with a clock that differs from the ledger's. A shop that can reach no relay and no bank when it starts, and has a receipt older than 10 s in its mailbox, may credit no newer receipt of that page either.

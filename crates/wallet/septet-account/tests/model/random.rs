@@ -127,5 +127,7 @@ fn accounts_for_every_cent_through_faults() {
 
 #[test]
 fn satisfies_the_circuits_through_faults() {
-    assert!(run_seed(0, true) > 10);
+    // A change to the wallet changes what each seed draws, and a single one can pay as few as 3 ids.
+    let paid_count: usize = (0..3).map(|seed| run_seed(seed, true)).sum();
+    assert!(paid_count > 30, "only {paid_count} ids were paid");
 }
