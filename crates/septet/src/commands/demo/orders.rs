@@ -107,6 +107,8 @@ pub async fn disclose_statement(devnet: &Devnet, account_id: AccountId, payee: &
 }
 
 pub async fn freeze_payer(devnet: &Devnet, payer: &Wallet, payee: &Wallet) -> Result<((), Vec<String>)> {
+    // The payer has seen its old copy. Until it has revoked that copy's attempts, a freeze leaves a payment pending.
+    tokio::time::timeout(super::STEP_TIMEOUT, payer.revoke_other_attempts()).await??;
     let request = OrderRequest::new_sample(OrderKind::Freeze, "demo-3", [payer.get_address().account_id]);
     let order_id = propose_order(devnet, &request, QUORUM).await?;
     let cutoff = wait_for_commit(devnet, order_id).await?.order.sequence.context("the freeze has no cutoff")?;
