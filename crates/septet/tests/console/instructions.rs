@@ -135,6 +135,56 @@ async fn returns_the_first_order_of_each_other_kind_at_any_bank() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn recognizes_other_spellings_and_keeps_corrections() {
+    let consoles = &Consoles::start().await;
+    let (maker, mut failures) = (consoles.get_maker(7), Vec::new());
+    let account = consoles.register_customer(1).await;
+    let hold = create_hold("12-34", true, &[(1, "40")]);
+    let requests =
+        [OrderKind::Freeze, OrderKind::Statement].map(|kind| OrderRequest::new_sample(kind, "12-34", [account]));
+    for request in requests.iter().chain([&hold]) {
+        let order_id = commit_order(consoles, request).await;
+        for (court, case_number) in
+            [("Sample Ct.", "12-34"), ("Sample Court", "12/34"), ("Sample Court", "12\u{2013}34")]
+        {
+            let respelled = OrderRequest { court: court.into(), case_number: case_number.into(), ..request.clone() };
+            if maker.propose_order(&respelled).await.unwrap().order_id != order_id {
+                failures.push(format!("the {} order of {court}, {case_number} is a second order", request.kind));
+            }
+        }
+    }
+
+    let error = maker.propose_order(&create_hold("12-34", true, &[(1, "400"), (3, "7")])).await.unwrap_err();
+    failures.extend((!error.message.contains("with another amount")).then_some(error.message));
+
+    let person = Person { identity_number: "ID-77".into(), ..Person::default() };
+    let search =
+        OrderRequest { person: Some(person), ..OrderRequest::new_sample(OrderKind::FindPerson, "P-1", [""; 0]) };
+    for request in [search, create_freeze(2)] {
+        maker.propose_order(&OrderRequest { court: "Smaple Court".into(), ..request.clone() }).await.unwrap();
+        let corrected = maker.propose_order(&request).await.unwrap();
+        assert_eq!(maker.propose_order(&request).await.unwrap().order_id, corrected.order_id);
+        if corrected.court != request.court {
+            failures.push(format!("the corrected {} draft has the court {}", request.kind, corrected.court));
+        }
+    }
+    assert_eq!(failures, [""; 0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuses_a_draft_of_a_freeze_that_another_bank_has_executed() {
+    let consoles = &Consoles::start().await;
+    let request = create_freeze(1);
+    let respelled = OrderRequest { court: "Sample Ct.".into(), ..request.clone() };
+    let draft_id = consoles.get_maker(7).propose_order(&respelled).await.unwrap().order_id;
+    let order_id = commit_order(consoles, &request).await;
+    commit_order(consoles, &OrderRequest::new_sample(OrderKind::Unfreeze, "U-1", [order_id])).await;
+    let error = consoles.get_checker(7).approve_order(draft_id).await.unwrap_err();
+    assert!(error.message.contains(&format!("order {order_id} already executes")), "{error}");
+    assert_ne!(commit_order(consoles, &OrderRequest { repeats: Some(order_id), ..request }).await, order_id);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keeps_a_queued_batch_approved_after_its_approvers_replace_their_keys() {
     let mut consoles = Consoles::start().await;
     let account = consoles.register_customer(1).await;

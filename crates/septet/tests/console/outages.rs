@@ -33,10 +33,11 @@ async fn wait_for_running_banks(consoles: &Consoles, expected: &[u8]) {
     wait_until("the running banks", async || list_running_banks().await == expected).await;
 }
 
-/// Two banks enter the same freeze of `account_id` at the same time, and then the same lift of one of them.
+/// Two banks enter the same freeze of `account_id` under different case numbers, and then the same lift of one of them.
 async fn check_equal_orders(consoles: &Consoles, account_id: AccountId) {
     let request = OrderRequest::new_sample(OrderKind::Freeze, "F-1", [account_id, AccountId(9.into())]);
-    let second_id = consoles.get_maker(2).propose_order(&request).await.unwrap().order_id;
+    let second_request = OrderRequest { case_number: "F-2".into(), ..request.clone() };
+    let second_id = consoles.get_maker(2).propose_order(&second_request).await.unwrap().order_id;
     let first_id = consoles.propose_order(&request, &[1]).await;
     consoles.wait_for_metric(3, "septet_console_waiting_orders", "maker", 1).await;
     consoles.wait_for_metric(3, "septet_console_due_orders", "", 1).await;

@@ -60,6 +60,17 @@ pub(crate) fn is_same_reference(first: &str, second: &str) -> bool {
         && (has_groups_of(first, second) || has_groups_of(second, first))
 }
 
+/// Returns `case_number` without its punctuation and ASCII letter case, which differ between banks and in pasted text.
+/// The result is stored, so it must not depend on a version of Unicode, and a change needs a migration.
+pub(crate) fn derive_case_key(case_number: &str) -> String {
+    let is_significant = |character: &char| match character {
+        // The General Punctuation block, which has the dashes and the non-breaking hyphen, and the minus sign.
+        '\u{2000}'..='\u{206f}' | '\u{2212}' => false,
+        _ => character.is_ascii_alphanumeric() || !character.is_ascii(),
+    };
+    case_number.chars().filter(is_significant).map(|character| character.to_ascii_lowercase()).collect()
+}
+
 /// Returns the result of [`format_digit_groups`] with ASCII for the characters of other scripts that equal it.
 pub(crate) fn derive_reference_key(reference: &str) -> String {
     format_digit_groups(&fold_scripts(reference))

@@ -8,7 +8,7 @@ mod person;
 mod words;
 
 pub(crate) use keys::{
-    derive_identity_key, derive_reference_key, fold_scripts, format_digit_groups, is_same_reference,
+    derive_case_key, derive_identity_key, derive_reference_key, fold_scripts, format_digit_groups, is_same_reference,
     is_transliteration, list_characters,
 };
 pub(crate) use names::MatchLevel;

@@ -6,7 +6,10 @@ use rusqlite::{
 };
 
 use crate::{
-    matching::{SearchPattern, derive_identity_key, derive_reference_key, format_identity_terms, format_text_terms},
+    matching::{
+        SearchPattern, derive_case_key, derive_identity_key, derive_reference_key, format_identity_terms,
+        format_text_terms,
+    },
     model::{OrderFacts, OrderStatus},
     time::{format_time_with_seconds, get_time_ms},
 };
@@ -14,13 +17,6 @@ use crate::{
 fn format_stored_identity(context: &mut Context<'_>) -> rusqlite::Result<String> {
     let identity = septet_crypto::decode(context.get_raw(0).as_blob()?);
     Ok(format_identity_terms(&identity.map_err(|error| rusqlite::Error::UserFunctionError(error.into()))?))
-}
-
-/// Returns the ASCII letters and digits and the other scripts' characters of a case number, whose spelling differs between
-/// banks. An index stores the result, so it must not depend on a version of Unicode, and a change needs a migration.
-fn derive_case_key(case_number: &str) -> String {
-    let is_significant = |character: &char| character.is_ascii_alphanumeric() || !character.is_ascii();
-    case_number.chars().filter(is_significant).map(|character| character.to_ascii_lowercase()).collect()
 }
 
 /// Applies `is_match` to the search text in the second argument, and the stored text in the first.

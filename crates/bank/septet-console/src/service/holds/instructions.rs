@@ -102,6 +102,24 @@ pub(crate) fn shares_instruction(connection: &Connection, order: &OrderRecord) -
     Ok(has_rows(order.kind) && connection.prepare_cached(&sql)?.exists(instruction.to_parameters())?)
 }
 
+/// Fails if five banks have approved another order with the case, document and action of `order`, which has no rows.
+///
+/// This bank's own approval of another order does not count, because split approvals would delay a freeze.
+fn check_unexecuted_action(connection: &Connection, order: &OrderRecord) -> Result<()> {
+    // A balance order can be repeated, and the ledger refuses a second unfreeze.
+    if matches!(order.kind, OrderKind::Balances | OrderKind::Unfreeze) {
+        return Ok(());
+    }
+    let sql = "SELECT other.order_id FROM orders JOIN orders AS other USING (intake_hash)
+               WHERE orders.order_id = ?1 AND other.order_id != ?1 AND other.repeats IS orders.repeats
+                   AND (other.sequence NOTNULL OR other.unexpired_status = 'approved') LIMIT 1";
+    let read_id = |row: &Row<'_>| row.parse_column::<OrderId>("order_id");
+    let other_id = connection.prepare_cached(sql)?.query_one([order.order_id.to_string()], read_id).optional()?;
+    other_id.map_or(Ok(()), |other_id| {
+        Err(ErrorCode::Conflict.with_message(format_args!("order {other_id} already executes this document and case")))
+    })
+}
+
 /// Fails if this bank or five banks have approved one of `conflicts`, or an order that has not been compared with `order`.
 pub(crate) fn check_single_approval(
     connection: &Connection,
@@ -109,7 +127,7 @@ pub(crate) fn check_single_approval(
     conflicts: &RowConflicts,
 ) -> Result<()> {
     if !has_rows(order.kind) {
-        return Ok(());
+        return check_unexecuted_action(connection, order);
     }
     let is_approved = |order: &OrderRecord| order.sequence.is_some() || order.status == OrderStatus::Approved;
     for &other_id in &conflicts.order_ids {

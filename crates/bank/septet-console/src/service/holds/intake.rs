@@ -120,10 +120,11 @@ impl Holds {
         list.retain_rows(|row| {
             let Some(ordered) = find_ordered(row) else { return Ok(()) };
             let order_id = ordered.order_id;
-            if has_new_rows {
-                return Err(format!("order {order_id} already executes this row"));
-            }
             let difference = ordered.find_difference(terms, row).filter(|_| batch.is_none());
+            if has_new_rows {
+                let suffix = difference.map(|name| format!(", with another {name}")).unwrap_or_default();
+                return Err(format!("order {order_id} already executes this row{suffix}"));
+            }
             if repetition.is_none_or(|first| first.difference.is_none() && difference.is_some()) {
                 repetition = Some(RowRepetition { order_id, difference });
             }

@@ -30,7 +30,9 @@ use crate::{
     service::{
         Officer, Permission,
         holds::{ProposedList, RowRepetition},
-        order_store::{OrderContent, compute_intake_hash, find_order, load_order, read_order},
+        order_store::{
+            OrderContent, compute_intake_hash, compute_legacy_intake_hash, find_order, load_order, read_order,
+        },
         orders::{
             MAX_APPROVAL_PERIOD_DAYS, build_action, check_approval_deadline, hash_document, normalize_proposal,
             select_accounts,
@@ -60,6 +62,7 @@ pub(crate) struct PreparedOrder {
     proposed_list: Option<ProposedList>,
     /// Identifies an order that is entered again.
     pub(super) intake_hash: String,
+    pub(super) legacy_intake_hash: String,
     pub(super) row_repetition: Option<RowRepetition>,
     has_explicit_approval_deadline: bool,
     has_explicit_time_of_service: bool,
@@ -263,12 +266,14 @@ impl Intake {
         };
         let (order_id, signature) = (proposal.order.compute_id(), self.console_key.sign(&proposal.compute_digest()));
         let intake_hash = compute_intake_hash(&proposal.order);
+        let legacy_intake_hash = compute_legacy_intake_hash(&proposal.order);
         let signed_proposal = SignedProposal { proposal, signature };
         let prepared = PreparedOrder {
             proposed_list: targets.row_list.as_ref().map(ProposedList::new),
             preview,
             locations: targets.locations,
             intake_hash,
+            legacy_intake_hash,
             row_repetition,
             has_explicit_approval_deadline: request.approval_deadline_ms.is_some(),
             has_explicit_time_of_service: request.served_ms.is_some(),

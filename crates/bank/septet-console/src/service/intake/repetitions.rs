@@ -9,7 +9,7 @@ use super::{Intake, PreparedOrder};
 use crate::{
     Result,
     error::require,
-    model::{OrderRecord, OrderRequest, Repetition},
+    model::{OrderRecord, OrderRequest, OrderStatus, Repetition},
     service::{
         order_store::{find_order, load_order, read_order},
         orders::hash_document,
@@ -32,7 +32,8 @@ pub(super) fn find_repeated_order(connection: &Connection, prepared: &PreparedOr
     let Proposal { order, details, person } = prepared.get_proposal();
     // Each bank salts a person differently, so the actions of two searches for one person differ.
     let sql = "SELECT * FROM order_states WHERE order_id = :order_id
-               UNION ALL SELECT * FROM order_states WHERE intake_hash = :intake_hash AND repeats IS :repeats
+               UNION ALL SELECT * FROM order_states
+               WHERE intake_hash IN (:intake_hash, :legacy_intake_hash) AND repeats IS :repeats
                UNION ALL SELECT * FROM order_states
                WHERE document_hash = :document_hash AND derive_case_key(case_number) = derive_case_key(:case_number)
                    AND kind = 'find_person' AND repeats IS :repeats AND person = :person AND recipients = :recipients
@@ -40,6 +41,7 @@ pub(super) fn find_repeated_order(connection: &Connection, prepared: &PreparedOr
     let parameters = named_params! {
         ":order_id": prepared.get_order_id().to_string(),
         ":intake_hash": prepared.intake_hash,
+        ":legacy_intake_hash": prepared.legacy_intake_hash,
         ":repeats": details.repeats.map(|order_id| order_id.to_string()),
         ":document_hash": order.document_hash.to_string(),
         ":case_number": order.case.case_number,
@@ -47,7 +49,14 @@ pub(super) fn find_repeated_order(connection: &Connection, prepared: &PreparedOr
         ":recipients": order.get_recipients().map(encode),
     };
     let orders = query_rows(connection, sql, parameters, read_order)?;
-    Ok(orders.into_iter().find(|order| order.claims_instruction() && !is_repeatable(order)))
+    // Another spelling than that of a draft is its correction.
+    let is_corrected = |earlier: &OrderRecord| {
+        earlier.status == OrderStatus::Draft
+            && (&earlier.court, &earlier.case_number) != (&order.case.court, &order.case.case_number)
+    };
+    Ok(orders
+        .into_iter()
+        .find(|earlier| earlier.claims_instruction() && !is_repeatable(earlier) && !is_corrected(earlier)))
 }
 
 /// Follows the deliberate repetitions of `order` that other banks have received, and returns the last.

@@ -10,7 +10,8 @@ use septet_crypto::{BankId, OrderId};
 use septet_ledger::Genesis;
 
 pub(crate) use self::records::{
-    OrderContent, compute_intake_hash, end_redundant_lifts, find_order, load_order, read_order,
+    OrderContent, compute_intake_hash, compute_legacy_intake_hash, end_redundant_lifts, find_order, load_order,
+    read_order,
 };
 use crate::{
     service::{Environment, tasks::JobQueue},

@@ -11,6 +11,7 @@ use tokio::task::block_in_place;
 use super::OrderStore;
 use crate::{
     ErrorCode, Result,
+    matching::derive_case_key,
     model::{OrderRecord, Period, parse_text},
     service::is_control_character,
     storage::RowExt as _,
@@ -79,8 +80,13 @@ pub(crate) struct OrderContent {
     pub batch_key: Option<ResultPublicKey>,
 }
 
-/// Returns the hash that identifies an order when any bank enters it again.
+/// Returns the hash that identifies an order when any bank enters it again, however it spells the court and case.
 pub(crate) fn compute_intake_hash(Order { case, document_hash, action, .. }: &Order) -> String {
+    hash_value("septet/console/intake/v2", &(derive_case_key(&case.case_number), document_hash, action)).to_string()
+}
+
+/// Returns the hash that releases up to 0.4.0 stored in place of [`compute_intake_hash`], for this bank's own orders.
+pub(crate) fn compute_legacy_intake_hash(Order { case, document_hash, action, .. }: &Order) -> String {
     hash_value("septet/console/intake/v1", &(case, document_hash, action)).to_string()
 }
 
