@@ -421,8 +421,7 @@ async fn rebuilds_a_target_index_that_has_keys_of_another_hashing_key() {
     wait_for_searches(&consoles).await;
     // Release 0.2.0 kept its index when the hashing key changed, so any of its orders can have other keys.
     // In the last case, all have, and the console had stopped while it indexed the order with the lowest key.
-    let restore_release_schema =
-        "DROP TABLE saved_inputs; DROP TABLE IF EXISTS target_index_key; PRAGMA content.user_version = 1";
+    let restore_release_schema = "DROP TABLE saved_inputs; DROP TABLE person_answers; DROP TABLE IF EXISTS target_index_key; PRAGMA content.user_version = 1";
     let outdate_keys = "UPDATE target_index SET target_key = unhex('ffffffff' || hex(randomblob(12)))";
     for sql in [
         format!("{outdate_keys} WHERE proposal_number = 1"),

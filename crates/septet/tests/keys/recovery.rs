@@ -105,6 +105,9 @@ async fn does_not_rely_on_a_consensus_log_that_is_a_copy() {
         let previous_count = count_openings();
         consortium.cluster.start_bank(bank).unwrap();
         wait_until("the validator opens its store", async || count_openings() > previous_count).await;
+        // It logs that before it listens.
+        let is_answering = async || consortium.try_command(number, "recovery status").await.is_ok();
+        wait_until("the validator answers", is_answering).await;
         assert_eq!(consortium.run_command(number, "recovery status").await["status"], expected_status);
     }
     consortium.cluster.start_all().unwrap();

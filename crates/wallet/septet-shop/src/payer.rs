@@ -13,6 +13,7 @@ use crate::{
     model::{Failure, Transfer},
     records::{
         refunds::{check_refund, list_paid_refunds},
+        tokens::has_unrecorded_deletion,
         transfers::{
             TransferKind, confirm_token, fail_transfer, find_pending_transfer, list_pending_transfers, settle_transfer,
         },
@@ -128,8 +129,14 @@ impl Shop {
     /// Returns whether the token of `transfer` was valid. An old copy accepts a revoked one until it has read the ledger.
     pub async fn check_token(&self, transfer: &Transfer) -> Result<bool> {
         let Some(hashes) = transfer.token_hashes else { return Ok(true) };
-        if !self.select_revoked_tokens(hashes.as_chunks().0.iter().copied().map(TokenHash).collect()).await?.is_empty()
-        {
+        let hashes = Vec::from_iter(hashes.as_chunks().0.iter().copied().map(TokenHash));
+        // A deleted token may have been stolen. A routine replacement of the main token stops no transfer.
+        for &hash in &hashes {
+            if self.database.run_operation(move |connection| has_unrecorded_deletion(connection, hash)).await? {
+                return Ok(false);
+            }
+        }
+        if !self.select_revoked_tokens(hashes).await?.is_empty() {
             return Ok(false);
         }
         let transfer = transfer.clone();

@@ -98,8 +98,7 @@ async fn confirms_a_deletion_only_when_the_ledger_has_it() {
     assert!(!shop.is_accepted(&token).await);
     merchant.gateways.set_policy(|_| Behavior::Forward);
     wait_until("the deletion is confirmed", async || delete_token().await["code"] != "unavailable").await;
-    // The token was valid when it started this withdrawal.
-    assert_eq!(shop.wait_for_status("withdrawals/accepted").await["status"], "paid");
+    assert_eq!(shop.wait_for_status("withdrawals/accepted").await["error"]["code"], "revoked_token");
     shop.kill_process().await;
 
     merchant.restore_backup(&backup);

@@ -50,6 +50,11 @@ pub fn list_unrecorded_revocations(connection: &Connection) -> Result<Vec<TokenH
     Ok(statement.query_map([], |row| row.get(0).map(TokenHash))?.collect::<Result<_, _>>()?)
 }
 
+/// Returns whether this copy has deleted the scoped token with `hash`, and the ledger still lacks that revocation.
+pub fn has_unrecorded_deletion(connection: &Connection, hash: TokenHash) -> Result<bool> {
+    Ok(connection.prepare_cached("SELECT 1 FROM revoked_tokens WHERE hash = ? AND id NOTNULL")?.exists([hash.0])?)
+}
+
 /// Deletes the token with `hash`, which another copy has revoked.
 pub fn delete_token(connection: &Connection, hash: TokenHash) -> Result<()> {
     connection.execute("DELETE FROM tokens WHERE hash = ?", [hash.0])?;
