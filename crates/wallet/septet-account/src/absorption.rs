@@ -2,13 +2,20 @@
 
 use crate::Account;
 use crate::attempts::end_attempt;
-use crate::chains::Action;
+use crate::chains::{Action, Phase, list_subaccounts};
 use crate::planner::{plan_absorption, select_notes, select_sweep_notes};
 use crate::step::Step;
 use septet_crypto::Subaccount;
 
 /// A payment absorbs a note at no cost, and most wallets pay within this time.
 const MAX_NOTE_AGE_MS: u64 = 2 * 86_400_000;
+
+impl Account {
+    /// Returns whether a sweep for [`crate::Input::SweepNotes`] is in progress. A freeze does not stop it.
+    pub fn has_frozen_sweep(&self) -> bool {
+        self.chains.find_attempt(|attempt| attempt.action == Action::Sweep).is_some()
+    }
+}
 
 /// Selects the notes that are overdue at block time `time_ms`, or all notes of a held account.
 pub(crate) fn select_due_notes(account: &mut Account, time_ms: u64) {
@@ -45,6 +52,38 @@ pub(crate) fn cancel_due_absorption(account: &mut Account, step: &mut Step) {
     }
     if is_paying || is_frozen && !account.must_sweep {
         account.due_positions.clear();
+    }
+}
+
+/// Converts each attempt that keeps a frozen account's due notes unabsorbed to a sweep, which needs no leaf of the freeze
+/// tree. A payment keeps its attempt until it expires.
+pub(crate) fn convert_attempts_to_sweeps(account: &mut Account, step: &mut Step) {
+    if !account.must_sweep || account.due_positions.is_empty() {
+        return;
+    }
+    for subaccount in list_subaccounts() {
+        let Some(attempt) = &account.chains[subaccount].attempt else { continue };
+        if attempt.is_sweep() || attempt.payment.is_some() || attempt.action == Action::Open {
+            continue;
+        }
+        let is_due = |position: &u64| account.due_positions.contains(position);
+        let position = match attempt.positions.first().copied() {
+            None if subaccount == Subaccount::MAIN => {
+                let due_notes = account.notes.list_free().rev().filter(|(_, position)| is_due(position));
+                select_sweep_notes(account, subaccount, due_notes).first().copied()
+            }
+            position => position.filter(is_due),
+        };
+        let Some(position) = position else { continue };
+        account.notes.reserve_note(position);
+        let attempt = account.chains[subaccount].attempt.as_mut().expect("the subaccount has an attempt");
+        (attempt.action, attempt.positions) = (Action::Sweep, vec![position]);
+        // An open request is for the previous action.
+        if !matches!(attempt.phase, Phase::Waiting { .. }) {
+            attempt.phase = Phase::Suspended;
+        }
+        attempt.submissions.iter_mut().for_each(|submissions| submissions.is_attributable = true);
+        account.chains.save_chain(step, subaccount);
     }
 }
 

@@ -90,7 +90,8 @@ pub(crate) struct Submissions {
 }
 
 /// The work that is to consume a state. From its first submission until that state is spent, it is saved, gains no note,
-/// and changes its action only to [`Action::Absorb`].
+/// and changes its action only to [`Action::Absorb`]. Under a freeze, one without a payment can also become an
+/// [`Action::Sweep`], and gains the note that this needs.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Attempt {
     pub action: Action,

@@ -1,6 +1,6 @@
 //! Chooses the next operation of each idle subaccount. A poor choice costs time, and cannot pay twice or lose money.
 
-use crate::absorption::{cancel_due_absorption, plan_due_absorption};
+use crate::absorption::{cancel_due_absorption, convert_attempts_to_sweeps, plan_due_absorption};
 use crate::attempts::{end_attempt, start_attempt};
 use crate::chains::{Action, list_subaccounts};
 use crate::holds::plan_burn;
@@ -34,6 +34,7 @@ pub(crate) fn plan_attempts(account: &mut Account, step: &mut Step) {
         let positions = select_notes(account, subaccount, account.notes.list_urgent());
         plan_absorption(account, step, subaccount, Action::Absorb, positions);
     }
+    convert_attempts_to_sweeps(account, step);
     if account.notes.has_flagged_note() || !account.progress.is_imported {
         return plan_import(account, step);
     }

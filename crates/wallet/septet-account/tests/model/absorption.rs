@@ -2,7 +2,7 @@
 
 use crate::ledger::Restriction;
 use crate::setup::*;
-use crate::world::{World, create_payment};
+use crate::world::{World, create_payment, create_withdrawal};
 use rand::RngExt;
 use septet_account::*;
 
@@ -42,6 +42,34 @@ fn sweeps_all_notes_of_a_frozen_account_in_a_sync() {
         assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(1, 1, 5)]), [Err(Failure::Frozen)]);
         assert_eq!(run_sync(&mut world), 0);
         assert_eq!(world.get_balance(PAYER).total, 10 * note_count);
+    }
+}
+
+/// The attempt of the expired payment needs a leaf of the freeze tree, and occupies subaccount 0.
+#[test]
+fn sweeps_after_a_freeze_has_interrupted_a_payment() {
+    for has_note in [false, true] {
+        let mut world = create_world(Settings::default(), 100);
+        if !has_note {
+            assert_eq!(run_payments(&mut world, PAYER, vec![create_payment(2, 1, 1)]), [Ok(1)]);
+        }
+        lose_submission(&mut world);
+        set_restriction(&mut world, Restriction::Frozen);
+        (0..20).for_each(|_| world.make_deposit(PAYER, 10));
+        world.read_freeze_list(PAYER);
+        world.run_until(|world| world.get_balance(PAYER).pending_count == 0);
+        assert_eq!(take_results(&mut world, PAYER), [Err(Failure::AnchorExpired)]);
+        world.restart_wallet(PAYER);
+        world.read_freeze_list(PAYER);
+        let end_time_ms = world.ledger.time_ms + HOUR_MS / 2;
+        world.run_until(|world| world.get_balance(PAYER).attempt_count == 0 || world.ledger.time_ms > end_time_ms);
+        assert_eq!(world.get_balance(PAYER).note_count, 0, "has_note is {has_note}");
+
+        // The sweep has repeated the interrupted payment's state nullifier.
+        set_restriction(&mut world, Restriction::Unrestricted);
+        let results = run_payments(&mut world, PAYER, vec![create_withdrawal(3, 10)]);
+        assert!(matches!(results[..], [Err(Failure::LinkableWithdrawal { .. })]), "{results:?}");
+        world.check_final_state();
     }
 }
 

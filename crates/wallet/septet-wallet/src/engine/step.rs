@@ -323,7 +323,8 @@ impl Store {
             *(if is_delivery { &mut delivery_count } else { &mut foreground_count }) += 1;
         }
         // The core has now failed every payment that it can, and only waits for the end of the freeze.
-        if foreground_count == 0 && std::mem::take(&mut self.has_frozen_witness) {
+        let has_sweep = self.account.as_ref().is_some_and(Account::has_frozen_sweep);
+        if foreground_count == 0 && !has_sweep && std::mem::take(&mut self.has_frozen_witness) {
             summary.failure.get_or_insert(WalletError::Frozen);
         }
         let sync_count = output.events.iter().filter(|event| matches!(event, Event::Synced)).count() as u64;
