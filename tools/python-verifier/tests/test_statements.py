@@ -11,9 +11,9 @@ import pytest
 from septet_verifier.encoding import Reader, VerificationError, encode_integer, encode_list
 from septet_verifier.genesis import parse_genesis
 from septet_verifier.operations import StatementScope
-from septet_verifier.statement import decrypt_statements
+from septet_verifier.statement import Booking, decrypt_statements, settle_opening_balance
 from septet_verifier.statement_bundle import verify_statement_bundle
-from septet_verifier.trace import SearchEnd, read_trace
+from septet_verifier.trace import Movement, SearchEnd, read_trace
 
 
 @pytest.mark.parametrize("name", ["statement", "court-statement"])
@@ -39,6 +39,20 @@ def test_verifies_the_bundle_of_the_fourth_release():
     evidence = verify_statement_bundle(bundle, parse_genesis(genesis))
     assert json.loads(payment)["reference"] in [row.reference for each in evidence.statements for row in each.rows]
     assert not evidence.has_public_notes
+
+
+@pytest.mark.parametrize(
+    ("unburned_amount", "rows", "expected_rows"),
+    [
+        (0, [("seizure", 30), ("earlier_funds", 50)], [("earlier_funds", 30), ("seizure", 30), ("earlier_funds", 20)]),
+        (30, [("earlier_funds", 10), ("earlier_funds", 40)], [("earlier_funds", 20)]),
+    ],
+)
+def test_counts_seized_money_once_as_earlier_funds(unburned_amount, rows, expected_rows):
+    booking = Booking(has_all_subaccounts=True, may_use_first_circuit=True, unburned_amount=unburned_amount)
+    movements = [Movement(kind, index, f"P{index}", 0, amount=amount) for index, (kind, amount) in enumerate(rows)]
+    opening_balance, movements = settle_opening_balance(booking, movements)
+    assert (opening_balance, [(each.kind, each.amount) for each in movements]) == (0, expected_rows)
 
 
 def test_reports_the_end_of_the_search_for_its_account_only():

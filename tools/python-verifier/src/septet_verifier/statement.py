@@ -154,7 +154,22 @@ def arrange_movements(account_id: bytes, movements: list[Movement]) -> list[Move
     return arranged
 
 
-def compute_opening_balance(booking: Booking, movements: list[Movement]) -> int:
+def advance_earlier_funds(opening_balance: int, movements: list[Movement]) -> list[Movement]:
+    """Cover each deficit by earlier funds. Later ones lose that amount, and a negative `opening_balance`."""
+    balance, advanced_amount, result = max(opening_balance, 0), max(-opening_balance, 0), []
+    for movement in movements:
+        amount = min(advanced_amount, movement.amount) if movement.kind == "earlier_funds" else 0
+        remainder = replace(movement, amount=movement.amount - amount)
+        deficit = max(-balance - compute_change(remainder), 0)
+        balance += deficit + compute_change(remainder)
+        advanced_amount += deficit - amount
+        funds = Movement("earlier_funds", movement.sequence, movement.reference, movement.time_ms, amount=deficit)
+        result += [each for each in (funds, remainder) if each.amount]
+    return result
+
+
+def settle_opening_balance(booking: Booking, movements: list[Movement]) -> tuple[int, list[Movement]]:
+    """Return an opening balance and movements with which no balance is negative."""
     unburned_amount, change, min_change = booking.unburned_amount, 0, 0
     balance = booking.opening_balance - unburned_amount
     for movement in movements:
@@ -164,13 +179,16 @@ def compute_opening_balance(booking: Booking, movements: list[Movement]) -> int:
         unburned_amount = max(unburned_amount, 0)
         change += compute_change(movement)
         min_change = min(change, min_change)
-    return max(balance, -min_change)
+    if booking.may_use_first_circuit:
+        return max(balance, 0), advance_earlier_funds(balance, movements)
+    return max(balance, -min_change), movements
 
 
 def finish_booking(account_id: bytes, trace: Trace, booking: Booking, is_confirmed: bool) -> AccountStatement:
     movements, rows = arrange_movements(account_id, booking.movements), []
     is_known = booking.has_all_subaccounts or bool(booking.balances)
-    opening = balance = compute_opening_balance(booking, movements) if is_known else None
+    opening, movements = settle_opening_balance(booking, movements) if is_known else (None, movements)
+    balance = opening
     for movement in movements:
         balance = None if balance is None else balance + compute_change(movement)
         fields = movement.kind, movement.reference, movement.time_ms, movement.counterparty, movement.bank

@@ -221,6 +221,36 @@ fn counts_no_note_that_the_first_circuit_can_have_spent() {
     });
 }
 
+/// A balance inquiry counts a deposit that follows the hold, but a statement cannot until it is absorbed.
+#[test]
+fn overstates_no_balance_after_a_seizure_from_an_account_that_can_use_the_first_circuit() {
+    run_test(async |network| {
+        network.restart_custodians(1..=7).await;
+        network.wait_for_epoch(0).await;
+        let mut model = Model::new(network.ledger.clone(), 2, 18);
+        let [debtor, court] = model.account_ids.clone().try_into().unwrap();
+        let hold_id = commit_hold(network, debtor, 30);
+        advance_time(network, DAY_MS).await;
+        let deposit = model.commit_deposit(0, 50);
+        advance_time(network, 2 * DAY_MS).await;
+        commit_seizure(network, (debtor, hold_id), court, 30);
+        let statement = order_statement(network, &[debtor], 1, 3).await;
+        let expected_rows = vec![(Kind::Deposit, 0), (Kind::EarlierFunds, 30), (Kind::Seizure, -30)];
+        assert_eq!(summarize_account(&statement.accounts[0]), (0, expected_rows, 0));
+
+        advance_time(network, 3 * DAY_MS).await;
+        commit_step(&mut model, Step { notes: vec![deposit], ..Step::default() });
+        for (first_day, expected_rows) in [
+            (1, vec![(Kind::Deposit, 50), (Kind::Seizure, -30)]),
+            (2, vec![(Kind::EarlierFunds, 30), (Kind::Seizure, -30), (Kind::EarlierFunds, 20)]),
+            (3, vec![(Kind::EarlierFunds, 20)]),
+        ] {
+            let statement = order_statement(network, &[debtor], first_day, 4).await;
+            assert_eq!(summarize_account(&statement.accounts[0]), (0, expected_rows, 20), "day {first_day}");
+        }
+    });
+}
+
 /// Every custodian needs the tracing keys for its own trace, and a key covers its whole month.
 #[test]
 #[should_panic(expected = "a recipient bank finds an operation that follows the order")]

@@ -112,8 +112,8 @@ impl Booking {
         });
     }
 
-    /// Returns the opening balance, once the rows are in order.
-    fn compute_opening_balance(&self) -> u128 {
+    /// Returns the opening balance, with which no balance is negative. The rows must be in order.
+    fn settle_opening_balance(&mut self) -> u128 {
         let (mut unburned_amount, mut change, mut min_change) = (i128::from(self.unburned_amount.0), 0, 0);
         let mut balance = self.opening_balance - unburned_amount;
         for row in &self.rows {
@@ -129,7 +129,28 @@ impl Booking {
             min_change = change.min(min_change);
         }
         // A seizure can take money that the statement does not find, but no account ever owns less than nothing.
+        if self.may_use_first_circuit {
+            self.advance_earlier_funds(balance);
+            return balance.max(0).unsigned_abs();
+        }
         balance.max(-min_change).unsigned_abs()
+    }
+
+    /// Covers each deficit by a row of earlier funds, because the money can be from within the period. Later rows of
+    /// earlier funds can be the absorption of the same money, so they lose that amount, and a negative `opening_balance`.
+    fn advance_earlier_funds(&mut self, opening_balance: i128) {
+        let (mut balance, mut advanced_amount) = (opening_balance.max(0), (-opening_balance).max(0));
+        for mut row in std::mem::take(&mut self.rows) {
+            if row.kind == Kind::EarlierFunds {
+                let amount = advanced_amount.min(row.amount.0.into());
+                (advanced_amount, row.amount.0) = (advanced_amount - amount, row.amount.0 - amount as u64);
+            }
+            // The deficit is at most the row's amount.
+            let deficit = (-balance - row.compute_change()).max(0);
+            (balance, advanced_amount) = (balance + deficit + row.compute_change(), advanced_amount + deficit);
+            let funds = StatementRow::new(Kind::EarlierFunds, (row.reference, row.time_ms), Amount(deficit as u64));
+            self.rows.extend([funds, row].into_iter().filter(|row| row.amount != Amount::ZERO));
+        }
     }
 }
 
@@ -212,7 +233,7 @@ impl Statement {
         let finish_booking = |(account, mut booking): (AccountId, Booking)| {
             booking.arrange_rows(account);
             let is_known = booking.has_all_subaccounts || !booking.balances.is_empty();
-            let opening_balance = is_known.then(|| booking.compute_opening_balance());
+            let opening_balance = is_known.then(|| booking.settle_opening_balance());
             let mut balance = opening_balance;
             for row in &mut booking.rows {
                 balance = balance.map(|balance| balance.strict_add_signed(row.compute_change()));

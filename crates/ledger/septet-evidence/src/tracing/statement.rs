@@ -28,8 +28,8 @@ pub enum StatementRowKind {
     Seizure,
     /// The wallet's removal of seized money. It changes no balance, because the seizure is the debit.
     Burn,
-    /// Money from before the period or from the first circuit, which an account that could use that circuit has absorbed.
-    /// Any other account has such money in its opening balance.
+    /// Money from before the period or from the first circuit, which an account that could use that circuit has absorbed or
+    /// lost to a seizure. Any other account has such money in its opening balance.
     EarlierFunds,
     /// A payment to the account itself, such as one between its subaccounts. It changes no balance.
     OwnTransfer,
