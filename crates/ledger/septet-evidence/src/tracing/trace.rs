@@ -319,7 +319,7 @@ impl Trace {
 
 impl BalanceChunk {
     /// Decrypts each state with its element of `secrets`, which needs no proof: finding another point that gives a value
-    /// of 64 bits takes about 2^190 hashes.
+    /// of 64 bits takes about 2^190 hashes, or 2^95 for an owner who searches before it creates the state.
     pub fn decrypt_balances(
         &self,
         keys: &BTreeMap<Month, MonthTracingKeys>,

@@ -455,4 +455,12 @@ mod tests {
         assert_eq!(select_from_lengths(&[[1, 500_000, 500_000], [0, 1, 2]]), Ok(vec![1..500_000, 0..2]));
         assert_eq!(select_from_lengths(&[[0, 500_000, 500_000], [0, 1, 2]]), Err(500_001));
     }
+
+    /// Empty operations count, and one subaccount can make them all within a day.
+    #[test]
+    #[should_panic(expected = "the account's own operations fail its statement")]
+    fn known_issue_debtor_fails_its_statement_with_empty_operations() {
+        let result = select_from_lengths(&[[0, MAX_TRACED_OPERATIONS + 1, MAX_TRACED_OPERATIONS + 1]]);
+        assert!(result.is_ok(), "the account's own operations fail its statement");
+    }
 }
