@@ -41,7 +41,7 @@ impl Consortium {
     }
 
     /// Runs `septet` as the operator of bank `number`, and returns its result or its error.
-    async fn try_command(&self, number: usize, command_line: &str) -> Result<Value, Value> {
+    pub async fn try_command(&self, number: usize, command_line: &str) -> Result<Value, Value> {
         let mut command = tokio::process::Command::new(EXECUTABLE);
         command
             .arg("--json")
