@@ -209,6 +209,7 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 | [wallet-final-review](wallet-final-review.md) | A review of the last fixes in 0.4.0 to refunds, snapshots and tokens. |
 | [wallet-review](wallet-review.md) | A review of the fixes in 0.4.0 to the wallet, the shop, payrolls and the HTTP server. |
 | [books-review](books-review.md) | A review of payout files, batches of deposits, service accounts and the courts' signatures. |
+| [payouts-review](payouts-review.md) | A review of the fixes in 0.5.0 to payout files, returns and batches of deposits. |
 | [console-final-review](console-final-review.md) | A review of the anchors of payout periods, truncated statements and approved batches. |
 | [manual](manual.md) | How the manual was shortened, and where its internals went. |
 | [release-review](release-review.md) | The reviews before a release. |

@@ -7,7 +7,7 @@ A payout now waits for a file, is in one named file, is returned, or is uncertai
 | Event | Effect |
 |---|---|
 | A new file | Takes every waiting payout before its end. Its anchored period grows to cover them |
-| Another database's period | Its payouts become uncertain, even those in own files |
+| Another database's period | Its payouts become uncertain, and so do all those of own files that it overlaps |
 | Another database's settlement or return note | The payout becomes uncertain |
 | A restart of the ledger, or an unreadable anchor | Waiting payouts become uncertain |
 | A finding `not_sent`, or `--replace` | The payout waits again |
@@ -25,4 +25,4 @@ A return or a settlement commits its note, reads the ledger, and compares the fi
 
 If a file's anchor falls between a return's first comparison and its note, the console discards the return, although the note is effective. No console can then pay that withdrawal again. A checker can still settle it as sent, and a maker can enter the return again.
 
-Release 0.4.0 kept the meaning of a period, so the migration assigns each payout to the file of its time, and the audit log shows which files were released. It did not store the periods of other databases, so those have no name.
+Release 0.4.0 kept the meaning of a period, so the migration assigns each payout to the file of its time, and the audit log shows which files were released. A payout between two files becomes uncertain. That release did not store the periods of other databases, so those have no name.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A bank pays by file. Its treasurer leaves a gap between two periods, ignores a failed export, returns a payout that a
-# file has, and downloads that file again.
+# file has, downloads that file again, and passes --replace with a stored period and with a replaced file.
 # Expected: each payout is in one file or returned, the return names the file, and no MsgId gets other content.
 support_directory=$(cd "$(dirname "$0")/support" && pwd)
 source "$(dirname "$0")/lib.sh"
@@ -55,8 +55,14 @@ export_period "$first_start" "$first_end" changed.xml
 [[ ! -e changed.xml ]] || record_failure "$message_id is released with other content, or with a returned payout"
 
 # The payment system has rejected the first file.
-wait_until 30 septet books payout-file --from "$second_end" --until "$(get_period_end)" --debtor-account "$iban" \
-    --replace "$message_id" --output replacement.xml
+replace_file() { septet books payout-file --from "$1" --until "$2" --debtor-account "$iban" --replace "$message_id" --output "$3"; }
+! replace_file "$first_end" "$second_end" ignored.xml || record_failure '--replace succeeds with a file that lacks the payouts'
+third_end=$(get_period_end)
+wait_until 30 replace_file "$second_end" "$third_end" replacement.xml
+replace_file "$second_end" "$third_end" repeated-replacement.xml
+cmp replacement.xml repeated-replacement.xml || record_failure 'a repeated replacement differs'
+is_replacement_refused() { replace_file "$third_end" "$1" stale.xml 2>&1 | grep -q 'has no payouts left'; }
+wait_until 30 is_replacement_refused "$(get_period_end)" || record_failure "--replace accepts $message_id twice"
 [[ $(list_payments replacement.xml) == "${references[0]}" && $(get_message_id replacement.xml) != "$message_id" ]] ||
     record_failure 'the replacement does not have exactly the remaining payout under a new id'
 export_period "$first_start" "$first_end" replaced.xml

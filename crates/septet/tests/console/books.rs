@@ -376,6 +376,43 @@ async fn submit_finding_form(consoles: &Consoles, reference: PaymentReference, c
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn repeats_no_payout_or_message_id_of_the_fourth_release() {
+    let mut consoles = Consoles::start_with_options(|options| {
+        options.parameters = Some(&TEST_PARAMETERS);
+        options.layouts[0].config.console.pays_by_file = true;
+    })
+    .await;
+    let account_id = register_wallet(&consoles, "wallet", 1).await;
+    consoles.get_maker(1).make_deposit_batch(&create_batch("Cash", account_id, [500])).await.unwrap();
+    run_wallet_command(&consoles, &["sync"]);
+    let [skipped, _, waiting] = ["1"; 3].map(|amount| withdraw_amount(&consoles, "wallet", amount, "1"));
+    let withdrawals = consoles.get_maker(1).list_unpaid_withdrawals(&PageQuery::default()).await.unwrap().items;
+    let claims = Vec::from_iter(withdrawals.into_iter().map(|withdrawal| withdrawal.claim.unwrap()));
+    for claim in &claims[..2] {
+        consoles.get_maker(1).pay_out_withdrawal(claim).await.unwrap();
+    }
+    let end_ms = wait_for_period_end(&consoles).await;
+    assert_eq!(read_payout_file(&consoles, 1, end_ms).await.unwrap().1.len(), 2);
+    consoles.get_maker(1).pay_out_withdrawal(&claims[2]).await.unwrap();
+
+    // The migration's result for a payout in a gap, and for a file that has lost a payout since its download.
+    consoles.kill_console(1);
+    let sql = format!(
+        "UPDATE payouts SET file_end_ms = NULL WHERE reference = '{skipped}';
+         UPDATE payout_files SET is_released = FALSE, debtor_account = NULL, payout_count = 1"
+    );
+    open_records(consoles.devnet.get_bank(to_bank(1))).unwrap().execute_batch(&sql).unwrap();
+    consoles.restart_console(1).await;
+
+    assert_eq!(read_payout_file(&consoles, 1, end_ms).await, Err(ErrorCode::Conflict));
+    let next_end_ms = wait_for_period_end(&consoles).await;
+    assert_eq!(read_payout_file(&consoles, end_ms, next_end_ms).await.unwrap().1, [waiting]);
+    let open_payouts = consoles.get_maker(1).list_open_payouts(&PageQuery::default()).await.unwrap().items;
+    let states = Vec::from_iter(open_payouts.iter().map(|payout| (payout.reference, payout.state)));
+    assert_eq!(states, [(skipped, PayoutState::Uncertain)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn puts_no_payout_into_two_files() {
     let mut consoles = Consoles::start_with_options(|options| {
         options.parameters = Some(&TEST_PARAMETERS);

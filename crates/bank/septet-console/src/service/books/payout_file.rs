@@ -123,6 +123,8 @@ impl Books {
     }
 
     /// Lets the payouts of the file with `message_id` wait for a file again, which ends at `end_ms`.
+    ///
+    /// A stored file takes no further payouts, so a request with its end can only repeat a replacement.
     fn cancel_file(&self, connection: &Connection, officer: &Officer, message_id: &str, end_ms: u64) -> Result<()> {
         let files = query_rows(connection, "SELECT * FROM payout_files WHERE payout_count > 0", (), read_file)?;
         let file = files.iter().find(|file| self.transfers.derive_message_id(file.start_ms, file.end_ms) == message_id);
@@ -132,6 +134,23 @@ impl Books {
         })?;
         let period = format_period(file.start_ms, file.end_ms);
         require!(end_ms > file.end_ms, InvalidInput, "the replacement must end after the replaced file, from {period}");
+        if find_file(connection, end_ms)?.is_some() {
+            require!(
+                !connection.prepare("SELECT 1 FROM file_payouts WHERE file_end_ms = ?")?.exists([file.end_ms])?,
+                Conflict,
+                "{message_id} was not replaced, because a file with end_ms {end_ms} was already requested without its \
+                 payouts; request a later end"
+            );
+            return Ok(());
+        }
+        require!(
+            connection
+                .prepare("SELECT 1 FROM payouts WHERE file_end_ms = ? AND file_note_count NOTNULL AND NOT is_returned")?
+                .exists([file.end_ms])?,
+            Conflict,
+            "{message_id} has no payouts left, because they are returned, settled or in its replacement; name that \
+             replacement if your payment system will never execute it either, or omit --replace"
+        );
         let sql = "UPDATE payouts SET file_end_ms = NULL
                    WHERE payout_number IN (SELECT payout_number FROM file_payouts WHERE file_end_ms = ?)";
         let detail = format!("{} payouts, from {period}", connection.execute(sql, [file.end_ms])?);
@@ -144,9 +163,7 @@ impl Books {
         let stored = find_file(connection, end_ms)?;
         let is_repeat =
             stored.as_ref().is_some_and(|file| [file.requested_start_ms, file.start_ms].contains(&start_ms));
-        if let Some(message_id) = &query.replace
-            && stored.as_ref().is_none_or(|file| self.transfers.derive_message_id(file.start_ms, end_ms) == *message_id)
-        {
+        if let Some(message_id) = &query.replace {
             self.cancel_file(connection, officer, message_id, end_ms)?;
         }
         match stored {

@@ -82,6 +82,7 @@ impl Reconciler {
         self.transfers.open_interrupted_payouts().await?;
         self.transfers.mark_uncertain_payouts()?;
         self.storage.records.write(|connection| {
+            self.transfers.reopen_skipped_payouts(connection)?;
             self.transfers.discard_repeated_pending_deposits(connection)?;
             self.customers.apply_imported_identities(connection)?;
             self.apply_lost_revocations(connection)?;

@@ -5,7 +5,7 @@
 //! database may have paid a payout, or that its file may not have arrived, makes the payout uncertain: no further file
 //! has it until a checker finds that it was not sent.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rusqlite::{Connection, OptionalExtension as _, Params, Row};
@@ -78,7 +78,7 @@ impl Transfers {
         format!("{} ({})", self.derive_message_id(start_ms, end_ms), format_period(start_ms, end_ms))
     }
 
-    /// Marks the files that release 0.4.0 has released, which only its audit log shows.
+    /// Marks the files that release 0.4.0 has released, and with how many payouts, which only its audit log shows.
     pub fn mark_released_files(&self) -> Result<()> {
         self.storage.records.write(|connection| {
             let sql = "SELECT start_ms, end_ms FROM payout_files WHERE NOT is_released AND debtor_account ISNULL";
@@ -86,15 +86,25 @@ impl Transfers {
             if periods.is_empty() {
                 return Ok(());
             }
-            let sql = "SELECT subject FROM audit_log WHERE action = 'export_payouts'";
-            let message_ids: HashSet<String> = query_rows(connection, sql, (), |row| row.get(0))?.into_iter().collect();
+            let sql = "SELECT subject, max(CAST(detail AS INTEGER)) FROM audit_log WHERE action = 'export_payouts'
+                       GROUP BY subject";
+            let payout_counts: HashMap<String, u64> =
+                query_rows(connection, sql, (), |row| <(String, u64)>::try_from(row))?.into_iter().collect();
             for (start_ms, end_ms) in periods {
-                let is_released = message_ids.contains(&self.derive_message_id(start_ms, end_ms));
-                connection
-                    .execute("UPDATE payout_files SET is_released = ? WHERE end_ms = ?", (is_released, end_ms))?;
+                if let Some(payout_count) = payout_counts.get(&self.derive_message_id(start_ms, end_ms)) {
+                    let sql = "UPDATE payout_files SET is_released = TRUE, payout_count = ? WHERE end_ms = ?";
+                    connection.execute(sql, (payout_count, end_ms))?;
+                }
             }
             Ok(())
         })
+    }
+
+    /// Reopens the payouts that release 0.4.0 has left in gaps between its files. Later releases leave none.
+    pub fn reopen_skipped_payouts(&self, connection: &Connection) -> Result<()> {
+        let condition = "file_end_ms ISNULL AND created_ms < (SELECT max(end_ms) FROM payout_files)";
+        let cause = "release 0.4.0 left the payout between two files, so it may have been paid in another way";
+        self.reopen_file_payouts(connection, condition, (), cause)
     }
 
     /// Records the period that the `encoding` of the anchor in `entry` has, if any.
@@ -110,8 +120,12 @@ impl Transfers {
         // A payout that this console records from now on must be after the period.
         record_block_time(entry.time_ms);
         let period = format_period(start_ms, end_ms);
-        // A treasurer whose payment system had one of this database's files would have started after it.
-        let condition = format!("created_ms >= ? AND created_ms < ? AND NOT {UNEXPORTED_CONDITION}");
+        // A treasurer whose payment system had one of this database's files would have started after it. That file
+        // can have payouts from before its requested period, which it has taken from a gap or from a replaced file.
+        let condition = format!(
+            "file_end_ms IN (SELECT end_ms FROM payout_files WHERE end_ms > ?1 AND start_ms < ?2)
+             AND NOT {UNEXPORTED_CONDITION}"
+        );
         let cause = format!("another console was asked for {period}, so the payout's file may not have arrived");
         self.reopen_file_payouts(connection, &condition, [start_ms, end_ms], &cause)?;
         if tag == EMPTY_PERIOD_TAG {
