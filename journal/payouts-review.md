@@ -12,7 +12,7 @@ These attempts broke no rule:
 
 | Attempt | Result |
 |---|---|
-| The approval of a return at one console, during the export of that payout at the other | Neither moved money, and both consoles listed the payout. The return could be entered again |
+| The approval of a return at one console, during the export of that payout at the other | In ten races, the return won four times, and the file once. Five times neither did, and both consoles listed the payout. A refused return named the file, and succeeded once a maker had confirmed it |
 | One `--replace` at both consoles at once | One file had the payouts, and both consoles listed them |
 | A restore of a backup from between a file's request and its download | The next file was refused, and the repeated file had the same bytes |
 
