@@ -7,4 +7,4 @@ Status: open
 - **Cause:** `find_key_set` has only the current epoch's sharing of a monthly key. The other chunks [are no evidence](../fixed/unsigned-evidence-fills-every-ledger.md), or arrive after the result.
 - **Evidence:** The first was seen in 2 of 2 runs on 0.4.0.
 - **Lead:** Keep the previous epoch's monthly key sets for evidence.
-- **Test:** None.
+- **Test:** `tests/cases/resharing_voids_evidence_of_bad_statement_shares.sh`, expected to fail. It is a race, and so is marked as intermittent.

@@ -7,4 +7,4 @@ Status: open
 - **Cause:** A frozen account has no hold leaf (`set_held_amounts`), so the wallet learns nothing.
 - **Evidence:** Seen in 2 of 2 runs on 0.4.0.
 - **Lead:** Publish the amounts of a frozen account beside the tree.
-- **Test:** None.
+- **Test:** `tests/cases/frozen_wallet_shows_seized_money_as_available.sh`, expected to fail.

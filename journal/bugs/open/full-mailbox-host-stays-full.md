@@ -7,4 +7,4 @@ Status: open
 - **Cause:** Writes are anonymous. A wallet deletes only together with a snapshot, which a full host refuses, and fjall frees space only after further writes.
 - **Evidence:** The first was seen on 0.4.0.
 - **Lead:** Accept an update that deletes messages, compact afterwards, and let the cache respect the reserve.
-- **Test:** None.
+- **Test:** `tests/cases/full_mailbox_host_never_frees_space.sh`, expected to fail.

@@ -7,4 +7,4 @@ Status: open
 - **Cause:** Banks list at most `MAX_LISTED_CHANGES` changes, and `find_freeze` takes a missing list for a freeze of this account.
 - **Evidence:** Seen in 2 of 2 runs on 0.4.0.
 - **Lead:** Read the changes in pages, or for the account's group of shards.
-- **Test:** None.
+- **Test:** `tests/cases/large_freeze_of_others_blocks_withdrawal.sh`, expected to fail.

@@ -10,4 +10,4 @@ Status: open. It is the remainder of [a fixed bug](../fixed/killed-pay-counts-as
 
 **Why it stays.** The next command sees only the files, and no program can make its last write and its exit atomic. Without that write, a second payment of the same amount and memo would be answered with the first. Exiting without closing the wallet would only shorten the interval, and would make every payment look like a crash.
 
-**Test.** The case `pay_killed_in_its_exit_pays_twice.sh`.
+**Test.** The case `pay_killed_in_its_exit_pays_twice.sh`, expected to fail.

@@ -7,4 +7,4 @@ Status: open
 - **Cause:** `PersonBundle::verify` accepts any five answers, and nobody signs their set.
 - **Evidence:** Seen in 2 of 2 runs on 0.4.0.
 - **Lead:** Have the collecting console sign the list of answering banks.
-- **Test:** None.
+- **Test:** `tests/cases/person_bundle_verifies_without_its_match.sh`, expected to fail.

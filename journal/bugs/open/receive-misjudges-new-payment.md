@@ -12,3 +12,5 @@ Status: fixed for a wallet without a sign of another copy, and open in two cases
 |---|---|
 | After a crash or a restore, a payment that only a notice or a search finds counts as already received | The core does not record what has named an output |
 | A payment that `request --wait` has printed, or that a shop has reported, counts as new | Neither marks it as reported, and the first holds no lock |
+
+**Test.** `tests/cases/receive_calls_reported_payment_new.sh` has the second, and is expected to fail.

@@ -7,4 +7,4 @@ Status: open
 - **Cause:** A snapshot names only unabsorbed notes, the hosts have deleted the receipt, and `merge_snapshot` takes a snapshot from a lost block as complete.
 - **Evidence:** Seen in 2 of 2 runs on 0.4.0. No fix has been tried.
 - **Lead:** Store the newest verified position in the snapshot, and report a gap if a restart has not kept it.
-- **Test:** None.
+- **Test:** `tests/cases/restore_after_lost_blocks_misses_kept_payment.sh`, expected to fail.

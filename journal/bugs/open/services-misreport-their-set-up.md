@@ -9,4 +9,4 @@ Status: open
   - Without the mount of `/var/backups/septet`, backups go to the console's own disk, and no alert has the age of the last one (only read).
   - A host refuses PostgreSQL's usual self-signed certificate with `CaUsedAsEndEntity` (seen by hand).
 - **Lead:** Compare the served certificate, use `ConfigurationError`, and export the last backup's time.
-- **Test:** None.
+- **Test:** `tests/cases/relay_is_ready_with_unlisted_certificate.sh` and `tests/cases/console_with_unknown_time_zone_restarts_forever.sh`, expected to fail.

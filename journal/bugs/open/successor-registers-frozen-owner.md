@@ -7,4 +7,4 @@ Status: open
 - **Cause:** `count_frozen_accounts` considers only accounts with a known identity.
 - **Evidence:** Seen in 2 of 2 runs on 0.4.0.
 - **Lead:** Ask for a confirmation while any account with a missing identity is frozen.
-- **Test:** None.
+- **Test:** `tests/cases/successor_registers_owner_of_frozen_account.sh`, expected to fail.
