@@ -8,7 +8,7 @@ A model that had not written them read the changes to [a payment's lifetime](pay
 | An old copy [paid a renewed payment after its failure](bugs/fixed/old-copy-pays-renewed-payment.md) | A remainder, fixed |
 | An unnamed payment that is [killed in its exit](bugs/open/pay-killed-in-its-exit.md) is paid again by its repetition | A remainder, open |
 | `septet demo` failed in its last step with `pending`, because its payer has seen a copy that could still have an attempt | A regression. The answer is true, so the demonstration now revokes those attempts before the freeze |
-| Deleting a token [no longer stops the transfers](bugs/fixed/deleted-token-keeps-its-transfers.md) that it has started during a freeze | A regression, open |
+| Deleting a token [no longer stops the transfers](bugs/fixed/deleted-token-keeps-its-transfers.md) that it has started during a freeze | A regression, fixed |
 
 ## What held
 

@@ -9,6 +9,6 @@ Status: open
   - A routine hold that expires before its turn is accepted, and refused later.
   - "Approved by" is rounded down to the minute.
   - A corrected draft, and a network's first identify order, get "Check that it was not entered twice".
-  - Excluded rows and the preview's CSV lack amounts and cases. `K 1/27` finds `K 11/27`. A maker is not told who can withdraw a published order. A long case number hides the queue's status at 1,024 px.
+  - Excluded rows and the preview's CSV lack amounts and cases. `K 1/27` finds `K 11/27`, and by reading the cases `1/23` and `12/3` count as one. A maker is not told who can withdraw a published order. A long case number hides the queue's status at 1,024 px.
 - **Evidence:** Seen on 0.4.0, and not tried again.
 - **Test:** None.
