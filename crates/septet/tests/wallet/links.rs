@@ -1,17 +1,20 @@
 //! What one relay or one mailbox host can use to link a wallet's requests.
 
 use crate::common::wait_until;
-use crate::gateway::{HostBehavior, HostRequest};
+use crate::gateway::{Behavior, HostBehavior, HostRequest};
 use crate::network::Network;
 use crate::sessions::WITHDRAW;
 use crate::user::User;
-use septet_api::reads::Table;
-use septet_crypto::AccountId;
+use septet_account::{Instruction, PaymentId};
+use septet_api::{ErrorCode, reads::Table};
+use septet_crypto::{AccountId, Amount};
 use septet_ledger::AccountKind;
 use septet_mailbox::{GetFreezeChanges, HostRequest as _, OwnerCommand, OwnerRequest, WriteMessage};
 use septet_wallet::{Options, SyncOptions};
 use std::collections::BTreeSet;
-use std::process::Stdio;
+use std::{process::Stdio, time::Duration};
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn writes_the_same_sizes_for_a_withdrawal_as_for_a_payment() {
@@ -67,7 +70,7 @@ async fn waits_without_long_polls_after_recent_payments() {
     network.commit_outputs(&[None; 300]).await;
     network.wait_for_anchor().await;
     network.wait_for_new_anchor().await;
-    let (sender, mut wait_times_ms) = tokio::sync::mpsc::unbounded_channel();
+    let (sender, mut wait_times_ms) = mpsc::unbounded_channel();
     user.gateways.set_host_policy(move |request| {
         if request.path == OwnerRequest::PATH
             && let OwnerCommand::Read { wait_ms, .. } = OwnerRequest::from_bytes(&request.body).unwrap().command
@@ -122,6 +125,76 @@ async fn delays_the_second_copy_of_a_receipt() {
     }
     requests.extend(user.gateways.take_host_requests());
     assert!(requests.iter().all(|request| request.path != WriteMessage::PATH), "the receipt has no delay");
+}
+
+/// The hosts answer the snapshot only after the longest delay, so a delay from the mailbox's read would always have ended.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn delays_a_payment_from_the_end_of_the_previous_sync() {
+    const MAX_DELAY: Duration = Duration::from_secs(3);
+    let network = Network::start().await;
+    let (user, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
+    let (account_id, payee_address) = (user.get_address().account_id, payee.get_address());
+    network.commit_outputs(&[None; 300]).await;
+    wait_until("a notice is in the last third of the delay after a sync", async || {
+        let (sender, mut write_times) = mpsc::unbounded_channel();
+        user.gateways.set_host_policy(move |request| {
+            if request.path == WriteMessage::PATH {
+                sender.send(Instant::now()).ok();
+            } else if is_update(request) {
+                let (release, receiver) = oneshot::channel();
+                tokio::spawn(async move {
+                    sleep(MAX_DELAY).await;
+                    release.send(()).ok();
+                });
+                return HostBehavior::ForwardAfter(receiver);
+            }
+            HostBehavior::Forward
+        });
+        network.make_deposit(account_id, 1).await;
+        network.wait_for_anchor().await;
+        let mut options = network.create_options(Options::default()).await;
+        options.settings.max_delay_ms = MAX_DELAY.as_millis() as u32;
+        user.gateways.take_host_requests();
+        user.sync_balance().await;
+        let sync_end = Instant::now();
+        if !user.gateways.take_host_requests().iter().any(is_update) {
+            return false;
+        }
+        while write_times.try_recv().is_ok() {}
+        let instruction =
+            Instruction::for_address(&payee_address, Amount(1), Default::default(), PaymentId(rand::random()));
+        let wallet = user.open_with_options(options);
+        wallet.pay(instruction).await.unwrap();
+        wallet.wait_for_deliveries(crate::common::TIMEOUT).await;
+        wallet.close().unwrap();
+        write_times.recv().await.unwrap() >= sync_end + MAX_DELAY * 2 / 3
+    })
+    .await;
+}
+
+/// A host that saw the repetitions follow a shop's syncs would learn whose payment it is. Here no sync succeeds.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn repeats_a_receipt_independently_of_the_syncs_of_a_shop() {
+    let network = Network::start().await;
+    let (user, payee) = tokio::join!(User::create(&network, 1_000), User::create(&network, 0));
+    user.gateways.set_host_policy(|request| match (&*request.path, &*request.host_name) {
+        (WriteMessage::PATH, "host-1") => HostBehavior::Fail,
+        _ => HostBehavior::Forward,
+    });
+    user.run_command(&["pay", &payee.create_request("1", "").await]).await;
+    user.gateways.set_policy(|_| Behavior::Reject(ErrorCode::Unavailable));
+    user.gateways.set_host_policy(|request| match &*request.path {
+        WriteMessage::PATH => HostBehavior::Forward,
+        _ => HostBehavior::Fail,
+    });
+    user.gateways.take_host_requests();
+    let mut command = user.create_command(&["serve", "--listen", "127.0.0.1:0"]);
+    let _process = command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("host-1 gets the receipt", async || {
+        let requests = user.gateways.take_host_requests();
+        requests.iter().any(|request| (&*request.path, &*request.host_name) == (WriteMessage::PATH, "host-1"))
+    })
+    .await;
 }
 
 #[test]

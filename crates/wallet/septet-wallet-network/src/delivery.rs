@@ -184,6 +184,10 @@ impl Network {
         };
         let (hosts, hash) = (self.shared.get_hosts()?, hash_receipt(payee, &receipt));
         let (mut delivery, key) = (self.state.outbox.lock().take_early_delivery(&hash), &payee.encryption_key);
+        // Without an early delivery, the last draw of a relay can be that of a sync.
+        if delivery.is_none() {
+            self.shared.shuffle_relays(Duration::ZERO);
+        }
         let has_suspected_host = hosts.select_hosts(key)?.iter().any(|host| hosts.is_suspected(&host.name));
         let straggler_delay = hosts.get_hedge_delay() * if has_suspected_host { 1 } else { WRITE_TIMEOUT_FACTOR };
         let prepare = || self.prepare_receipt(payee, &receipt, &hash);
@@ -237,9 +241,10 @@ impl Network {
     /// Offers those receipts to the hosts that lack them. It skips a host after its first failure.
     ///
     /// A host that sees this account's reads could name the payer by refusing a receipt in several syncs. Unless the wallet
-    /// listens, such a host therefore gets one offer, once it answers a read.
+    /// listens, such a host therefore gets one offer, once it answers a read. The offers have their own draw of a relay.
     pub async fn retry_deliveries(&self) {
-        let Ok(hosts) = self.shared.get_hosts() else { return };
+        let keys = self.list_pending_deliveries();
+        let (Ok(hosts), false) = (self.shared.get_hosts(), keys.is_empty()) else { return };
         let (hosts, failed_hosts) = (&hosts, &parking_lot::Mutex::new(Vec::new()));
         let is_listening = self.state.is_listening.load(Ordering::Relaxed);
         let own_hosts = &if is_listening { Default::default() } else { self.list_read_results() };
@@ -264,6 +269,8 @@ impl Network {
                 self.lock_records().delete_value(&key);
             }
         };
-        stream::iter(self.list_pending_deliveries()).for_each_concurrent(MAX_CONCURRENT_RETRIES, retry_delivery).await;
+        self.shared.shuffle_relays(Duration::ZERO);
+        stream::iter(keys).for_each_concurrent(MAX_CONCURRENT_RETRIES, retry_delivery).await;
+        self.shared.shuffle_relays(Duration::ZERO);
     }
 }

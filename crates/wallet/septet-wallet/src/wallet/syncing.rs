@@ -362,7 +362,8 @@ impl Wallet {
             timeout(self.get_background_timeout(), self.store_opening()).await.ok();
         }
         self.wait_for_deliveries(self.get_delivery_timeout()).await;
-        match result {
+        // A host can delay its response to the snapshot, so the next operation's delay counts from the end of this call.
+        match result.and(self.apply_input(Input::RecordAccess).await) {
             // The status shows a freeze, and a wallet without a circuit still receives.
             Err(WalletError::Frozen | WalletError::UnsupportedCircuit(_)) => Ok(()),
             Err(error) if self.get_status().pending_count > 0 => Err(WalletError::into_pending(error)),
@@ -417,7 +418,6 @@ impl Wallet {
             loop {
                 let has_failed = result.is_err();
                 report_sync(result);
-                // The end of a sync can be the time of a repeated receipt, so the next one does not depend on it.
                 sleep_until(if has_failed { Instant::now() + RETRY_INTERVAL } else { start + LISTENER_SYNC_INTERVAL })
                     .await;
                 start = Instant::now();
@@ -428,8 +428,16 @@ impl Wallet {
                 };
             }
         };
+        // The wallet's hosts see its syncs, so the times of the writes to other people's mailboxes do not depend on those.
+        let repeat_receipts = async {
+            loop {
+                sleep(LISTENER_SYNC_INTERVAL.mul_f64(rand::random_range(0.0..2.0))).await;
+                self.engine.network.retry_deliveries().await;
+            }
+        };
         tokio::select! {
             result = poll_hosts => result,
+            never = repeat_receipts => Ok(never),
             result = sync_periodically => result,
             never = self.engine.poll_first_circuit() => Ok(never),
             error = self.wait_for_stop() => Err(error),
@@ -452,7 +460,7 @@ impl Wallet {
             Ok(())
         };
         self.engine.run_command(Vec::new(), finish).await?;
-        tokio::join!(self.update_hosts(), self.complete_note_paths()).0
+        tokio::join!(self.store_snapshot(), self.complete_note_paths()).0
     }
 
     async fn update_hosts(&self) -> Result<()> {
