@@ -3,7 +3,9 @@
 use std::fs;
 
 use septet_console::{ErrorCode, model::*};
-use septet_crypto::{AccountId, Amount, OrderId};
+use septet_crypto::{AccountId, Amount, OrderId, encode, hash_value};
+use septet_escrow::ResultSecretKey;
+use septet_evidence::holds::SignedBatch;
 use septet_ledger::{HoldId, OrderKind};
 use serde_json::json;
 
@@ -173,6 +175,30 @@ async fn check_refused_row(consoles: &Consoles, holds: [(AccountId, HoldId); 2])
     assert!(list_holds(consoles, OfficerRole::Maker, second).await.is_empty());
     let hold = list_holds(consoles, OfficerRole::Maker, first).await.remove(0);
     assert_eq!((hold.remaining_amount, hold.caught), (Amount(200), Some(CaughtAmount::Outdated)));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn executes_a_batch_once_if_it_is_signed_in_two_format_versions() {
+    let consoles = &Consoles::start().await;
+    let account = consoles.register_customer(1).await;
+    let court_key = run_successfully(consoles, "audit court-key --key court.key")["court_key"].clone();
+    register_court_key(consoles, "Court", court_key.as_str().unwrap());
+    let request = sign_batch(consoles, "court.batch", "court.key", &format!("account;amount\n{account};4\n"), true);
+    let seed = septet_config::SecretStore::read_seed_file(&consoles.devnet.path.join("court.key")).unwrap();
+    let content = SignedBatch::from_bytes(&request.batch).unwrap().content;
+    let signature = ResultSecretKey::from_seed(&seed).sign(&hash_value("septet/court-batch/v1", &content));
+    let batch = [&b"septet/court-batch/v1\n"[..], &encode(&(content, signature))].concat();
+    let version_1_request = BatchRequest { batch, ..request.clone() };
+
+    let order_id = consoles.get_maker(1).propose_batch(&version_1_request).await.unwrap().order_id;
+    check_duplicate_batch(consoles, order_id, &request).await;
+    consoles.approve_order(order_id, &APPROVERS).await;
+    consoles.wait_until(6, order_id, |detail| detail.order.sequence.and(detail.order.batch_key).is_some()).await;
+    let error = consoles.get_maker(6).propose_batch(&request).await.unwrap_err();
+    assert!(error.message.contains(&format!("order {order_id} already executes this signed batch")), "{error}");
+
+    let other = sign_batch(consoles, "other.batch", "court.key", &format!("account;amount\n{account};5\n"), true);
+    assert_ne!(consoles.get_maker(6).propose_batch(&other).await.unwrap().order_id, order_id);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -69,13 +69,17 @@ fn create_formula_workbook(attributes: &str) -> Vec<u8> {
     save_with_settings(workbook, attributes)
 }
 
-fn save_with_settings(mut workbook: Workbook, attributes: &str) -> Vec<u8> {
+fn save_with_settings(workbook: Workbook, attributes: &str) -> Vec<u8> {
+    save_with_edit(workbook, |content| content.replace(r#"fullCalcOnLoad="1""#, attributes))
+}
+
+fn save_with_edit(mut workbook: Workbook, edit_part: impl Fn(String) -> String) -> Vec<u8> {
     let mut source = zip::ZipArchive::new(Cursor::new(workbook.save_to_buffer().unwrap())).unwrap();
     let mut output = zip::ZipWriter::new(Cursor::new(Vec::new()));
     for index in 0..source.len() {
         let mut entry = source.by_index(index).unwrap();
         output.start_file(entry.name().unwrap(), zip::write::SimpleFileOptions::default()).unwrap();
-        let content = io::read_to_string(&mut entry).unwrap().replace(r#"fullCalcOnLoad="1""#, attributes);
+        let content = edit_part(io::read_to_string(&mut entry).unwrap());
         output.write_all(content.as_bytes()).unwrap();
     }
     output.finish().unwrap().into_inner()
@@ -104,11 +108,57 @@ fn reports_a_formula_whose_inputs_have_changed() {
         (r#"IF(A1<>40,1,IF(B1>=12.5,2,3))"#, "2"),
         (r#"D1&" ""x"" "&A1"#, r#"doe "x" 40"#),
         ("VLOOKUP(D1,'Staff''s list'!$A:$B,2,FALSE)", "b"),
+        ("VLOOKUP(D1,'Staff''s list'!A3:B9,2,FALSE())", "c"),
+        (r#"IFERROR(VLOOKUP(D1,'Staff''s list'!A1:B1,2,0),"none")"#, "none"),
         ("XLOOKUP(D1,'Staff''s list'!A1:A3,'Staff''s list'!B1:B3)", "b"),
         (r#"IFERROR(VLOOKUP(A1,'Staff''s list'!A1:B3,2,0),"none")"#, "none"),
     ] {
         assert_eq!([result, "77"].map(|result| count_outdated_formulas(formula, result)), [0, 1], "{formula}");
     }
+}
+
+#[test]
+fn shifts_no_sheet_name_in_a_shared_formula() {
+    for (result, expected_count) in [("6", 0), ("7", 1)] {
+        let mut workbook = Workbook::new();
+        let sheet = workbook.add_worksheet().write(0, 0, Formula::new("Q1!A1+'Q1 2027'!A1").set_result("4")).unwrap();
+        sheet.write(1, 0, Formula::new("A1").set_result(result)).unwrap();
+        for (name, value) in [("Q1", 1), ("Q1 2027", 3), ("Q2", 10), ("Q2 2027", 20)] {
+            workbook.add_worksheet().set_name(name).unwrap().write_column(0, 0, [value, value + 1]).unwrap();
+        }
+        let bytes = save_with_edit(workbook, |content| {
+            (content.replace(r#"fullCalcOnLoad="1""#, ""))
+                .replace("<f>Q1", r#"<f t="shared" ref="A1:A2" si="0">Q1"#)
+                .replace("<f>A1</f>", r#"<f t="shared" si="0"/>"#)
+        });
+        assert_eq!(Table::read(&bytes).unwrap().get_annotations().len(), expected_count, "{result}");
+    }
+}
+
+#[test]
+fn accepts_a_circular_formula_within_the_tolerance_of_its_iteration() {
+    for (attributes, result, expected_count) in
+        [(r#"iterate="1""#, "1249.9994", 0), (r#"iterate="1""#, "1249.99", 1), ("", "1249.9994", 1)]
+    {
+        let mut workbook = Workbook::new();
+        workbook.add_worksheet().write(0, 0, Formula::new("1000+A1*0.2").set_result(result)).unwrap();
+        let table = Table::read(&save_with_settings(workbook, attributes)).unwrap();
+        assert_eq!(table.get_annotations().len(), expected_count, "{attributes} {result}");
+    }
+}
+
+#[test]
+fn checks_the_last_of_many_lookups_with_different_ranges() {
+    const ROW_COUNT: u32 = 9000;
+    let mut workbook = Workbook::new();
+    let sheet = workbook.add_worksheet().write_column(0, 0, 1..=ROW_COUNT).unwrap();
+    for row_number in 1..=ROW_COUNT {
+        let formula = Formula::new(format!("VLOOKUP(A{row_number},A1:A{row_number},1,0)"));
+        sheet.write(row_number - 1, 1, formula.set_result((row_number % ROW_COUNT).to_string())).unwrap();
+    }
+    let table = Table::read(&save_with_settings(workbook, "")).unwrap();
+    let row_numbers = table.get_annotations().iter().map(|annotation| annotation.report.location.row_number);
+    assert_eq!(Vec::from_iter(row_numbers), [ROW_COUNT]);
 }
 
 #[test]

@@ -11,7 +11,7 @@ const TITLES: &str = "\
     dame dhr dipl dott dr frau herr herrn ing madame mag med meneer mevr mevrouw miss mlle mme monsieur mr mrs ms prof \
     rev sig signor signora sir sra";
 const NAME_SUFFIXES: &str = "esq jr phd sr";
-/// Many unrelated names have these words, so two names are not similar because of them.
+/// Many unrelated names have these words inside them. At either end, they can be a family name, such as `Le` or `Das`.
 const PARTICLES: &str = "al bin bint da das de del den der di do dos du el la las le los of ten ter the van von y";
 /// The words of the legal forms that follow a company's name, written out and abbreviated.
 const LEGAL_FORM_WORDS: &str = "\
@@ -153,10 +153,17 @@ impl Run {
 pub(super) struct Name {
     words: Vec<Word>,
     title_count: usize,
+    /// The number of words before the first comma, as in `Berg, Anna Maria`, or 0.
+    family_word_count: usize,
 }
 
 impl Name {
     pub fn new(text: &str) -> Self {
+        let family_name = text.split_once(',').or(text.split_once("<<")).map_or("", |(family_name, _)| family_name);
+        Self { family_word_count: Self::parse_words(family_name).words.len(), ..Self::parse_words(text) }
+    }
+
+    fn parse_words(text: &str) -> Self {
         let text = String::from_iter(fold_case(text).filter(|character| !"'’ʼ`\u{200c}\u{200d}".contains(*character)));
         let is_letter = |character: char| character.is_alphanumeric() || is_combining_mark(character);
         let is_hyphen = |character: char| matches!(character, '-' | '\u{2010}'..='\u{2015}');
@@ -166,7 +173,7 @@ impl Name {
         };
         let parts = text.split(|character| !is_letter(character) && !is_hyphen(character) && character != '.');
         let text = Vec::from_iter(parts.map(join_abbreviation)).join(" ");
-        let mut name = Self { words: Vec::new(), title_count: 0 };
+        let mut name = Self { words: Vec::new(), title_count: 0, family_word_count: 0 };
         // Words that hyphens join are titles only if each of them is one, as in `Dipl.-Ing.` but not `Ing-Marie`.
         for compound in text.split(' ') {
             let words = compound.split(is_hyphen).filter(|word| !word.is_empty() && !is_listed(word, NAME_SUFFIXES));
@@ -181,6 +188,16 @@ impl Name {
 
     fn get_untitled_words(&self) -> &[Word] {
         Some(&self.words[self.title_count..]).filter(|words| !words.is_empty()).unwrap_or(&self.words)
+    }
+
+    /// Returns whether `part` is this name without some middle names. `Maria Garcia` is no such part of
+    /// `Jose Maria Garcia Lopez`.
+    fn is_long_form_of(&self, part: &[Word]) -> bool {
+        let mut words = self.get_untitled_words().to_vec();
+        let family_word_count = self.family_word_count.saturating_sub(self.title_count).min(words.len());
+        words.rotate_left(family_word_count);
+        let [first, .., last] = &words[..] else { return false };
+        contains_words(&self.words, part) && contains_words(part, &[first.clone(), last.clone()])
     }
 
     /// Returns the words of the legal form, and the others.
@@ -214,8 +231,7 @@ impl Name {
             let has_one_form = first_form.is_empty() || second_form.is_empty();
             return has_one_form && is_full_name(&first_words) && has_same_words(&first_words, &second_words);
         }
-        is_full_name(second) && contains_words(&self.words, second)
-            || is_full_name(first) && contains_words(&other.words, first)
+        is_full_name(second) && self.is_long_form_of(second) || is_full_name(first) && other.is_long_form_of(first)
     }
 
     /// Returns each spelling of each run, and the number of words. An unspaced script has one word for each character.
@@ -229,7 +245,9 @@ impl Name {
         for start in 0..words.len() {
             for end in start + 1..=words.len().min(start + MAX_JOINED_WORDS) {
                 let run_words = &words[start..end];
-                if run_words.len() < words.len() && run_words.iter().all(|word| word.is_listed(PARTICLES)) {
+                let is_outer_word = run_words.len() == 1 && (start == 0 || end == words.len());
+                let has_only_particles = run_words.iter().all(|word| word.is_listed(PARTICLES));
+                if has_only_particles && !is_outer_word && run_words.len() < words.len() {
                     continue;
                 }
                 let spellings =
@@ -250,6 +268,11 @@ impl Name {
 
     /// Two parts must be similar, or one that is a whole name. Between two scripts one part suffices.
     fn is_similar(&self, other: &Self) -> bool {
+        // A word that looks like a particle or a legal form can be a name.
+        let [first_words, second_words] = [self, other].map(Self::get_untitled_words);
+        if contains_words(first_words, second_words) || contains_words(second_words, first_words) {
+            return true;
+        }
         let texts = [self, other].map(Self::join_words);
         // An ideograph's reading depends on its language, so nothing shows that a name without any is another one.
         if texts[0].contains(is_ideograph) != texts[1].contains(is_ideograph) {
@@ -317,6 +340,9 @@ mod tests {
             ("Anna Maria Müller", "Frau Prof. Dr. Anna Muller"),
             ("Anna Maria Müller", "Mevrouw Anna Müller"),
             ("Anna Maria Müller", "MUELLER<<ANNA"),
+            ("Müller, Anna Maria", "Anna Müller"),
+            ("MUELLER<<ANNA<MARIA", "Anna Müller"),
+            ("John Paul Berg, Jr.", "John Berg"),
             ("Anna Maria Berg", "Dr.-Ing. Anna Berg Jr."),
             ("Đorđe Đoković", "Djordje Djokovic"),
             ("Γιώργος Παπαδόπουλος", "ΓΙΩΡΓΟΣ ΠΑΠΑΔΟΠΟΥΛΟΣ"),
@@ -337,6 +363,14 @@ mod tests {
             ("Ann Berg", "Anna Berger"),
             ("A. Berg", "Anna Berg"),
             ("Berg", "Anna Berg"),
+            ("Amit Das", "Amit Kumar Das"),
+            ("Amith Das", "Amit Das"),
+            ("Minh Le", "Le Van Minh"),
+            ("Minh Le", "Nguyen Le Thanh Minh"),
+            ("Sá, Maria", "Maria Joana Sá"),
+            ("Maria Garcia", "Jose Maria Garcia Lopez"),
+            ("Anna Maria", "Anna Maria Müller"),
+            ("Ali Hassan", "Mohammed Ali Hassan"),
             ("Mrs Berg", "Anna Berg"),
             ("Ing-Marie Berg", "Marie Luise Berg"),
             ("Pani Anna Müller", "Anna Maria Müller"),

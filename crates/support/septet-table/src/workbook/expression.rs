@@ -12,6 +12,8 @@ use super::xml::{COLUMN_COUNT, parse_reference};
 
 const MAX_NESTING_DEPTH: usize = 32;
 const MAX_TEXT_BYTES: usize = 4096;
+/// An operand takes about as long as reading this many cells.
+const OPERAND_CELL_COUNT: usize = 8;
 /// In ascending precedence. A longer operator precedes its prefix.
 const OPERATORS: [&[&str]; 4] = [&["<>", "<=", ">=", "=", "<", ">"], &["&"], &["+", "-"], &["*", "/"]];
 
@@ -97,9 +99,9 @@ fn apply_operator(operator: &str, left: &Value, right: &Value) -> Option<Value> 
 pub(super) struct Evaluator<'a> {
     cells: &'a BTreeMap<Position, Value>,
     sheet_indexes: HashMap<String, u32>,
-    /// The first row index of each key, for each column that a lookup has searched.
-    lookup_indexes: HashMap<(Position, Position), HashMap<String, u32>>,
-    /// The number of cells that ranges may still read, which bounds the time and the memory.
+    /// The ascending row indexes of each key, for the sheet index and column index of each column that a lookup has searched.
+    lookup_indexes: HashMap<(u32, u32), HashMap<String, Vec<u32>>>,
+    /// The number of cells that formulas may still read, which bounds the time and the memory.
     remaining_cell_count: usize,
     sheet_index: u32,
     rest: &'a str,
@@ -132,11 +134,14 @@ impl<'a> Evaluator<'a> {
     }
 
     /// Replaces the range of one cell by that cell's value.
-    fn load_value(&self, value: Value) -> Value {
-        match value {
-            Value::Range(first, last) if first == last => self.cells.get(&first).cloned().unwrap_or(Value::Empty),
+    fn load_value(&mut self, value: Value) -> Value {
+        let value = match &value {
+            Value::Range(first, last) if first == last => self.cells.get(first).unwrap_or(&Value::Empty),
             value => value,
-        }
+        };
+        let text_size = if let Value::Text(text) = value { text.len() } else { 0 };
+        self.remaining_cell_count = self.remaining_cell_count.saturating_sub(text_size / 8);
+        if self.remaining_cell_count == 0 { Value::Unknown } else { value.clone() }
     }
 
     fn list_cells(&mut self, first: Position, last: Position) -> Option<Vec<(Position, &'a Value)>> {
@@ -165,6 +170,7 @@ impl<'a> Evaluator<'a> {
     }
 
     fn read_operand(&mut self) -> Option<Value> {
+        self.remaining_cell_count = self.remaining_cell_count.checked_sub(OPERAND_CELL_COUNT)?;
         self.depth = Some(self.depth + 1).filter(|&depth| depth <= MAX_NESTING_DEPTH)?;
         let mut value = if self.skip_token("-") {
             let operand = self.read_operand()?;
@@ -211,7 +217,10 @@ impl<'a> Evaluator<'a> {
     fn read_term(&mut self) -> Option<Value> {
         let mut word = if self.skip_token("'") { self.read_quoted_text('\'')? } else { self.read_word().into() };
         let mut sheet_index = self.sheet_index;
-        if self.skip_token("(") {
+        if word == "TRUE" || word == "FALSE" {
+            self.skip_token("()");
+            return Some(Value::Boolean(word == "TRUE"));
+        } else if self.skip_token("(") {
             let mut arguments = vec![self.read_operation(0)?];
             while !self.skip_token(")") {
                 self.skip_token(",").then_some(())?;
@@ -221,8 +230,6 @@ impl<'a> Evaluator<'a> {
         } else if self.skip_token("!") {
             sheet_index = *self.sheet_indexes.get(&word.to_lowercase())?;
             word = self.read_word().into();
-        } else if word == "TRUE" || word == "FALSE" {
-            return Some(Value::Boolean(word == "TRUE"));
         } else if word.starts_with(|character: char| character.is_ascii_digit()) {
             return word.parse().ok().map(Value::Number);
         }
@@ -243,16 +250,20 @@ impl<'a> Evaluator<'a> {
 
     /// Returns the offset of the first row of a column that has `key`, or `Some(None)` if no row has it.
     fn find_row_offset(&mut self, key: &Value, first: Position, last: Position) -> Option<Option<u32>> {
-        let (key, last) = (key.to_lookup_key()?, (last.0, first.1, last.2));
-        if !self.lookup_indexes.contains_key(&(first, last)) {
-            let cells = self.list_cells(first, last)?.into_iter().rev();
-            let index = cells.filter_map(|(position, value)| Some((value.to_lookup_key()?, position.2 - first.2)));
-            let index = HashMap::from_iter(index);
-            self.remaining_cell_count =
-                self.remaining_cell_count.saturating_sub(index.keys().map(String::len).sum::<usize>() / 8);
-            self.lookup_indexes.insert((first, last), index);
-        }
-        Some(self.lookup_indexes[&(first, last)].get(&key).copied())
+        let (key, (sheet_index, column_index, _), cells) = (key.to_lookup_key()?, first, self.cells);
+        let index = self.lookup_indexes.entry((sheet_index, column_index)).or_insert_with(|| {
+            let mut index = HashMap::<_, Vec<_>>::new();
+            for (position, value) in cells.range((sheet_index, column_index, 0)..=(sheet_index, column_index, u32::MAX))
+            {
+                if let Some(key) = value.to_lookup_key() {
+                    index.entry(key).or_default().push(position.2);
+                }
+            }
+            index
+        });
+        let row_indexes = index.get(&key).map_or(&[][..], Vec::as_slice);
+        let row_index = row_indexes.get(row_indexes.partition_point(|&row_index| row_index < first.2));
+        Some(row_index.filter(|&&row_index| row_index <= last.2).map(|row_index| row_index - first.2))
     }
 
     fn call_function(&mut self, name: &str, arguments: &[Value]) -> Option<Value> {

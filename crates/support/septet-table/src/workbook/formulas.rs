@@ -17,7 +17,7 @@ use crate::{
 /// A workbook whose values and formulas need more memory is not checked.
 const MAX_STORED_BYTES: usize = 256 << 20;
 const BYTES_PER_CELL: usize = 96;
-/// The most cells that the ranges of all formulas read together.
+/// The most cells that all formulas read together. An operand or a text counts as several.
 const MAX_READ_CELLS: usize = 32 << 20;
 const MAX_REPORTED_FORMULAS: usize = 1000;
 /// A sum depends on the order of its terms by less than this fraction of it, or of 100.
@@ -27,6 +27,23 @@ const MAX_RELATIVE_ERROR: f64 = 1e-8;
 struct Workbook {
     cells: BTreeMap<Position, Value>,
     formulas: Vec<(Position, String)>,
+}
+
+/// Returns the shared `formula` of the cell `origin` for the cell `target`.
+///
+/// [`expand_shared_formula`] would also shift a sheet's name such as `Q1`, so each name is kept from it.
+fn shift_formula(formula: &str, origin: (u32, u32), target: (u32, u32)) -> Result<String, XlsxError> {
+    let shifted_formula = expand_shared_formula(formula, origin, target)?;
+    let find_name_start = |part: &str| match part.strip_suffix("'!") {
+        Some(rest) => rest.replace("''", "  ").rfind('\'').unwrap_or(0),
+        None => part.strip_suffix('!').map_or(part.len(), |rest| {
+            rest.trim_end_matches(|character: char| character.is_alphanumeric() || "._".contains(character)).len()
+        }),
+    };
+    let parts = shifted_formula.split_inclusive('!').zip(formula.split_inclusive('!'));
+    Ok(parts
+        .flat_map(|(shifted, part)| [&shifted[..find_name_start(shifted)], &part[find_name_start(part)..]])
+        .collect())
 }
 
 /// Returns `None` if the workbook exceeds [`MAX_STORED_BYTES`].
@@ -52,7 +69,7 @@ fn read_cells(source: &mut Xlsx<Cursor<&[u8]>>, sheet_names: &[Arc<str>]) -> Res
                     Some(formula)
                 }
                 Some(XlsxFormulaMetadata::SharedDerived { shared_index }) => (shared_formulas.get(&shared_index))
-                    .map(|(formula, origin)| expand_shared_formula(formula, *origin, cell.pos))
+                    .map(|(formula, origin)| shift_formula(formula, *origin, cell.pos))
                     .transpose()?,
                 _ => None,
             };
@@ -69,12 +86,13 @@ fn read_cells(source: &mut Xlsx<Cursor<&[u8]>>, sheet_names: &[Arc<str>]) -> Res
     Ok(Some(workbook))
 }
 
-/// Returns the text of `calculated` if it is known to differ from `stored`.
-fn find_difference(stored: &Value, calculated: &Value) -> Option<String> {
+/// Returns the text of `calculated` if it is known to differ from `stored`, and a number by more than `tolerance`.
+fn find_difference(stored: &Value, calculated: &Value, tolerance: f64) -> Option<String> {
     match (stored, calculated) {
         (Value::Number(stored), Value::Number(_) | Value::Empty) => {
             let number = calculated.to_number()?;
-            ((number - stored).abs() > MAX_RELATIVE_ERROR * stored.abs().max(100.0)).then(|| number.to_string())
+            ((number - stored).abs() > tolerance.max(MAX_RELATIVE_ERROR * stored.abs().max(100.0)))
+                .then(|| number.to_string())
         }
         (Value::Text(stored), Value::Text(_) | Value::Empty) => {
             calculated.to_text().filter(|text| text.trim() != stored.trim())
@@ -90,13 +108,19 @@ fn find_difference(stored: &Value, calculated: &Value) -> Option<String> {
 
 /// Compares each formula's stored result with what the stored values of its inputs give. If all agree, a new
 /// calculation changes nothing, so no order of evaluation is needed.
-pub(super) fn find_outdated_formulas(source: &mut Xlsx<Cursor<&[u8]>>, sheet_names: &[Arc<str>]) -> Vec<Annotation> {
+pub(super) fn find_outdated_formulas(
+    source: &mut Xlsx<Cursor<&[u8]>>,
+    sheet_names: &[Arc<str>],
+    tolerance: f64,
+) -> Vec<Annotation> {
     let Ok(Some(Workbook { cells, formulas })) = read_cells(source, sheet_names) else { return Vec::new() };
     let mut evaluator = Evaluator::new(&cells, sheet_names, MAX_READ_CELLS);
     let mut annotations = Vec::new();
     for (position @ (sheet_index, column_index, row_index), formula) in &formulas {
         let calculated = evaluator.evaluate_formula(*sheet_index, formula);
-        let Some(result) = calculated.and_then(|value| find_difference(&cells[position], &value)) else { continue };
+        let Some(result) = calculated.and_then(|value| find_difference(&cells[position], &value, tolerance)) else {
+            continue;
+        };
         let sheet_name = (sheet_names.len() > 1).then(|| sheet_names[*sheet_index as usize].clone());
         let report = ReportedRow {
             location: RowLocation { sheet_name, row_number: row_index.saturating_add(1) },

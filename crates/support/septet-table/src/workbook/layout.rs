@@ -32,6 +32,8 @@ pub(super) struct Package {
     needs_calculation: bool,
     /// Whether each result is stored as its format rounds it, and so differs from what its formula gives.
     pub has_rounded_results: bool,
+    /// The change below which the calculation of circular formulas stops, or 0 if the workbook allows none.
+    pub iteration_tolerance: f64,
     /// The indexes of the shared strings that have a struck part.
     struck_strings: HashSet<usize>,
     /// The effect of each format that a conditional rule can apply.
@@ -57,6 +59,7 @@ impl Package {
             sheet_paths: HashMap::new(),
             needs_calculation: false,
             has_rounded_results: false,
+            iteration_tolerance: 0.0,
             struck_strings: find_struck_strings(archive, &format!("{directory}sharedStrings.xml"))?,
             differential_formats: read_differential_formats(archive, &format!("{directory}styles.xml"))?,
         };
@@ -69,6 +72,9 @@ impl Package {
                 package.needs_calculation = has_pending_calculation(element);
                 package.has_rounded_results =
                     get_attribute(element, "fullPrecision").is_some() && !has_flag(element, "fullPrecision");
+                if has_flag(element, "iterate") {
+                    package.iteration_tolerance = parse_attribute(element, "iterateDelta").unwrap_or(0.001);
+                }
             }
             _ => {}
         })?;

@@ -70,7 +70,8 @@ pub(crate) fn read_workbook(bytes: &[u8]) -> Result<Table, TableError> {
     }
     table.annotations = annotations.annotations;
     if has_formula_results && !package.has_rounded_results {
-        table.annotations.extend(formulas::find_outdated_formulas(&mut workbook, &table.sheet_names));
+        let tolerance = package.iteration_tolerance;
+        table.annotations.extend(formulas::find_outdated_formulas(&mut workbook, &table.sheet_names, tolerance));
     }
     Ok(table)
 }

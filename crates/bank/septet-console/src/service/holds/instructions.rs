@@ -211,7 +211,14 @@ impl Holds {
         };
         let keys = self.list_index_keys(order).await?;
         let order_ids = keys.iter().filter_map(|key| index.order_ids.get(key)).flatten().copied();
-        let order_ids = order_ids.filter(|&order_id| order_id != order.order_id).collect();
+        let mut order_ids = BTreeSet::from_iter(order_ids.filter(|&order_id| order_id != order.order_id));
+        if order.batch_key.is_some() {
+            let key = (order.kind, order.case_number.as_str(), order.deadline_ms);
+            let load_batch = || self.order_store.load_document(order.document_hash);
+            for other in self.list_other_version_orders(key, order.document_hash, load_batch)? {
+                order_ids.extend(self.may_take_effect(&other).await?.then_some(other.order_id));
+            }
+        }
         Ok(RowConflicts { order_ids, last_order_number: index.last_order_number })
     }
 

@@ -22,7 +22,7 @@ use super::{
 use crate::{
     ErrorCode, Result,
     error::require,
-    model::OrderRequest,
+    model::{OrderRequest, OrderStatus},
     service::{normalize_text, orders::hash_document},
     time::get_ledger_time_ms,
 };
@@ -100,6 +100,17 @@ impl Holds {
             _ => Ok(()),
         });
         let (document_hash, kind, repeats) = (hash_document(&request.document), request.kind, request.repeats);
+        if batch.is_some() {
+            let key = (kind, case_number.as_str(), request.deadline_ms);
+            for order in self.list_other_version_orders(key, document_hash, || Ok(request.document.clone()))? {
+                require!(
+                    !order.claims_instruction() || matches!(order.status, OrderStatus::Draft | OrderStatus::Rejected),
+                    Conflict,
+                    "order {} already executes this signed batch, from a file with another signature",
+                    order.order_id
+                );
+            }
+        }
         let instruction = Instruction { document_hash, case_number: case_number.clone(), kind, repeats };
         let ordered_rows = self.find_ordered_rows(&instruction).await?;
         let find_ordered = |row: &ListedRow| ordered_rows.get(&(row.account, row.hold_id));

@@ -2,6 +2,7 @@
 
 mod approval;
 mod balances;
+mod batch_versions;
 mod history;
 mod instructions;
 mod intake;

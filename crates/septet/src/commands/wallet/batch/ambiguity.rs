@@ -17,6 +17,8 @@ const DESCRIPTIVE_HEADINGS: [&str; 7] =
 /// column. Without it, the column can as well be meant to change the amount, as a deduction or an exchange rate does.
 const MONEY_HEADINGS: [(&str, &str); 4] =
     [("gross", "gross"), ("deductions", "gross"), ("tax", "gross"), ("rate", "hours")];
+/// Among more doubtful rows, some combination of errors cancels out by chance.
+const MAX_COMBINED_COMPLETE_ROWS: usize = 8;
 const CURRENCY_SYMBOLS: [&str; 4] = ["$", "€", "£", "¥"];
 
 fn is_currency(text: &str) -> bool {
@@ -132,6 +134,7 @@ pub(super) fn list_ambiguities(selection: &Records<'_, 4>, is_text: bool, curren
     };
     let first_index = amount_index.checked_sub(1).filter(is_text_column).unwrap_or(*amount_index);
     let (mut doubtful_rows, mut errors) = (Vec::new(), Vec::new());
+    let has_short_row = payments.iter().any(|row| header.is_wider_than(row));
     for row in payments {
         let ([_, amount, memo, _], location) = (row.fields, row.get_location());
         if is_other_currency(memo.text, currency) {
@@ -147,11 +150,16 @@ pub(super) fn list_ambiguities(selection: &Records<'_, 4>, is_text: bool, curren
         } else {
             continue;
         };
-        errors.extend(minor_units.map(|units| Vec::from_iter(other_amounts.iter().map(|other| other - units))));
+        let differences = minor_units.map(|units| Vec::from_iter(other_amounts.iter().map(|other| other - units)));
+        errors.extend(differences.map(|differences| (row.is_wider_than(header), differences)));
         doubtful_rows.push(format!("{location}: {cause}"));
     }
+    // If the file's writer omits no cell, a delimiter in a value makes its row wider than the header.
+    if !has_short_row && errors.len() > MAX_COMBINED_COMPLETE_ROWS {
+        errors.retain(|&(is_wide, _)| is_wide);
+    }
     ensure!(
-        !can_errors_cancel(errors),
+        !can_errors_cancel(errors.into_iter().map(|(_, differences)| differences).collect()),
         "the file can be read in more than one way with the same total; save it as XLSX, or correct these rows:\n{}",
         doubtful_rows.join("\n")
     );

@@ -383,9 +383,23 @@ fn pays_many_doubtful_rows_whose_errors_cannot_cancel() {
             let cells = cells.replace("$N", &(3000 + index).to_string()).replace("$H", &(10 + index % 89).to_string());
             format!("\n$A,{cells}")
         };
-        let text = header.to_owned() + &String::from_iter((0..1000).map(format_row));
+        // With a further heading, each row is short, and so takes part in the search.
+        let text = format!("{header},team{}", String::from_iter((0..1000).map(format_row)));
         assert_eq!(read_with_total(&text, Some("3499500"), &create_currency()).unwrap().instructions.len(), 1000);
     }
+}
+
+#[test]
+fn pays_many_complete_rows_with_a_number_after_the_amount() {
+    let rows =
+        String::from_iter((0..40).map(|index| format!("\n$A,Doe,{}.00,{}", 1000 + 50 * index, 2000 + 10 * index)));
+    let read_rows = |other_rows: &str, total| {
+        read_with_total(&format!("payee,name,amount,memo{rows}{other_rows}"), total, &create_currency())
+    };
+    assert_refusal(read_rows("", None), "a delimiter in a value");
+    assert_eq!(read_rows("", Some("79000")).unwrap().instructions.len(), 40);
+    assert_refusal(read_rows("\n$B,Roe,5.00", Some("79005")), "with the same total");
+    assert_refusal(read_rows("\n$B,Roe,7.00,9.00,\n$B,Poe,5.00,3.00,", Some("79012")), "with the same total");
 }
 
 #[test]
