@@ -221,4 +221,5 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 | [orders-review](orders-review.md) | A review of the fixes in 0.5.0 to the execution of orders. |
 | [payments-review](payments-review.md) | A review of the fixes in 0.5.0 to payments, payrolls and the shop. |
 | [statements-review](statements-review.md) | A review of the fixes in 0.5.0 to statements, balances and seizures. |
+| [delivery-review](delivery-review.md) | A review of the fixes in 0.5.0 to gaps, former hosts and restores. |
 | [rule-version-4-review](rule-version-4-review.md) | A review of account operations, the monthly keys and the AVX2 backend. |

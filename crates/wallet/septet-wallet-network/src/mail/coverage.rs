@@ -6,7 +6,8 @@
 use super::ranges::RangeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use septet_mailbox::{Cursor, Inbox};
-use std::{collections::BTreeMap, ops::Range};
+use std::collections::{BTreeMap, BTreeSet};
+use std::{cmp::Reverse, ops::Range};
 
 /// A message can arrive after its commit, so a search starts at least this many positions before the last read. The start
 /// is a multiple of this number, and so tells banks little of that read.
@@ -63,6 +64,8 @@ pub(super) struct MailboxRecord {
     pub read_time_ms: u64,
     /// Whether the host has lost messages since that read.
     pub has_open_loss: bool,
+    /// Whether the mailbox is full, and so refuses messages until the wallet acknowledges it.
+    pub is_full: bool,
     /// The positions of the payments whose messages the host may have lost before, as far as no other host has had them.
     pub losses: RangeSet,
 }
@@ -80,6 +83,7 @@ pub(super) struct PageProgress {
     /// The coverage in that snapshot, if it is new.
     pub snapshot: Option<Coverage>,
     pub has_loss: bool,
+    pub has_overflow: bool,
     pub has_more: bool,
     /// Whether the host has more messages, which this sync will not read.
     pub is_truncated: bool,
@@ -100,6 +104,8 @@ pub(super) struct HostList<'a> {
 pub(super) struct Coverage {
     /// The time of the newest restart of the ledger that the positions reflect.
     pub restart_time_ms: u64,
+    /// The local time at which this copy has created the account, or 0.
+    pub creation_time_ms: u64,
     /// `mailboxes` has every host that may have unread mail from the directories up to this version.
     pub directory_version: Option<u32>,
     pub mailboxes: BTreeMap<String, MailboxRecord>,
@@ -159,6 +165,7 @@ impl MailboxRecord {
         self.snapshot_version = self.snapshot_version.max(version);
         self.min_snapshot_version = self.min_snapshot_version.max(version);
         (self.stored_cursor, self.claimed_snapshot_version) = (Some(cursor), 0);
+        self.is_full = false;
     }
 
     /// Returns the positions for which the wallet has tried in vain to get the host's messages.
@@ -200,7 +207,9 @@ impl MailboxRecord {
             .map(|cursor| page.host_snapshot_version == 0 && cursor == Cursor::default());
         let claimed_version = self.claimed_snapshot_version;
         self.claimed_snapshot_version = if is_empty { claimed_version } else { 0 };
-        if page.has_loss || page.host_snapshot_version < claimed_version || was_empty && self.snapshot_version > 0 {
+        self.is_full |= page.has_overflow;
+        let has_loss = page.has_loss || self.is_full;
+        if has_loss || page.host_snapshot_version < claimed_version || was_empty && self.snapshot_version > 0 {
             (self.has_open_loss, self.stored_cursor) = (true, None);
             self.min_snapshot_version = self.min_snapshot_version.min(page.host_snapshot_version);
         }
@@ -239,11 +248,20 @@ impl Coverage {
         })
     }
 
-    /// Every change goes through this function. The hosts need a new snapshot if it changes the gaps.
+    /// Returns the current hosts that are about to get their first snapshot.
+    fn list_new_hosts(&self) -> BTreeSet<String> {
+        let is_new = |record: &MailboxRecord| {
+            record.role == Role::Current && record.min_snapshot_version == 0 && record.has_answered()
+        };
+        self.mailboxes.iter().filter(|(_, record)| is_new(record)).map(|(host, _)| host.clone()).collect()
+    }
+
+    /// Every change goes through this function. The hosts need a new snapshot if it changes the gaps or adds a new host,
+    /// whose loss a restore can notice only by the snapshot at another.
     pub fn apply_update<T>(&mut self, update: impl FnOnce(&mut Self) -> T) -> T {
-        let (gaps, result) = (self.list_gaps(), update(self));
+        let (gaps, new_hosts, result) = (self.list_gaps(), self.list_new_hosts(), update(self));
         self.remove_covered_losses();
-        if self.list_gaps() != gaps {
+        if self.list_gaps() != gaps || !self.list_new_hosts().is_subset(&new_hosts) {
             self.mailboxes.values_mut().for_each(|record| record.stored_cursor = None);
         }
         result
@@ -259,8 +277,14 @@ impl Coverage {
         self.mailboxes.retain(|_, record| record.is_open() || !record.losses.is_empty());
     }
 
-    /// Selects the hosts to read under the directory of `hosts`. `note_count` is the ledger's, if it is known.
-    pub fn update_hosts(&mut self, hosts: &HostList<'_>, note_count: Option<u64>) {
+    /// Selects the hosts to read under the directory of `hosts`. `ledger_end` is the ledger's number of notes and its time.
+    pub fn update_hosts(&mut self, hosts: &HostList<'_>, ledger_end: Option<(u64, u64)>) {
+        // A removed host has had messages until its removal, so an earlier checkpoint does not bound their positions.
+        let note_count = ledger_end.filter(|(_, time_ms)| *time_ms >= hosts.time_ms).map(|(note_count, _)| note_count);
+        // A new account can start with an outdated directory, whose removed hosts have had no mail for it.
+        if hosts.time_ms < self.creation_time_ms {
+            self.mailboxes.retain(|host, record| record.read_end > 0 || hosts.listed_hosts.contains(&host.as_str()));
+        }
         // A directory does not name its predecessors, so any host may have had the mailbox under one that the wallet missed.
         let has_missed_directory = match self.directory_version.replace(hosts.version) {
             Some(version) => version != hosts.version && version.checked_add(1) != Some(hosts.version),
@@ -283,6 +307,10 @@ impl Coverage {
                     record.close_loss(count);
                     Role::Closed
                 }
+                (Role::Current | Role::Former, None) if !hosts.listed_hosts.contains(&host.as_str()) => {
+                    record.state = ReadState::Failed;
+                    Role::Former
+                }
                 (Role::Current, _) => Role::Former,
                 (role, _) => role,
             };
@@ -291,7 +319,9 @@ impl Coverage {
 
     /// The core must have the inputs of `pages`. `failed_hosts` have not answered.
     pub fn apply_pages(&mut self, pages: &[PageProgress], failed_hosts: &[String]) {
-        pages.iter().filter_map(|page| page.snapshot.as_ref()).for_each(|other| self.merge_snapshot(other));
+        let mut snapshots = Vec::from_iter(pages.iter().filter_map(|page| page.snapshot.as_ref()));
+        snapshots.sort_by_key(|other| Reverse(other.get_read_end()));
+        snapshots.into_iter().for_each(|other| self.merge_snapshot(other));
         for (host, record) in self.mailboxes.iter_mut().filter(|(_, record)| record.is_open()) {
             for page in pages.iter().filter(|page| page.host == *host) {
                 // The host may have lost the missing snapshot, and further messages, at any time before its first answer.
@@ -319,9 +349,13 @@ impl Coverage {
         }
         let own_gaps = self.gaps.intersection(&other.gaps.with_tail(other_end));
         self.gaps = own_gaps.union(&other.gaps.intersection(&self.gaps.with_tail(read_end)));
-        for (host, record) in &other.mailboxes {
+        // A copy that has since read every host with its snapshot has finished the hosts that only `other` names.
+        let records = self.mailboxes.values().filter(|record| record.is_open());
+        let used_records = records.filter(|record| record.snapshot_version.max(record.claimed_snapshot_version) > 0);
+        let is_older = !has_own_gap && used_records.map(|record| record.read_end).min() > Some(other.get_read_end());
+        for (host, record) in other.mailboxes.iter().filter(|_| !is_older) {
             let role = if record.role == Role::Current { Role::Former } else { record.role };
-            self.mailboxes.entry(host.clone()).or_insert(MailboxRecord { role, read_end, ..Default::default() });
+            self.mailboxes.entry(host.clone()).or_insert(MailboxRecord { role, ..Default::default() });
         }
         // The other copy has finished a host that it omits, unless the host has joined after that copy's last read.
         let is_as_new =

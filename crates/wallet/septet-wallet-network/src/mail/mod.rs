@@ -91,6 +91,7 @@ fn get_directory_time_ms(directory: &VerifiedDirectory) -> u64 {
 impl Network {
     /// Records that the account is new, so that no earlier directory has sent it mail.
     pub fn record_new_account(&self) {
+        self.update_coverage(|coverage| coverage.creation_time_ms = get_time_ms());
         let directory = self.shared.get_hosts().map(|hosts| hosts.get_directory()).ok();
         if let Some(directory) =
             directory.filter(|known| get_directory_time_ms(known) + FORMER_HOST_TIME_MS < get_time_ms())
@@ -108,7 +109,7 @@ impl Network {
     /// Returns sessions with the account's two hosts, and with the others that may have its mail.
     fn open_sessions(&self) -> Result<Vec<OwnerSession>> {
         let (hosts, key) = (self.shared.get_hosts()?, OwnerKey::new(self.state.keys.get_decryption_key().as_bytes()));
-        let (directory, note_count) = (hosts.get_directory(), self.get_ledger_end().map(|(note_count, _)| note_count));
+        let (directory, ledger_end) = (hosts.get_directory(), self.get_ledger_end());
         let current_hosts = directory.select_hosts(key.get_encryption_key()).into_iter().flatten();
         let list = HostList {
             version: directory.version,
@@ -117,7 +118,7 @@ impl Network {
             listed_hosts: directory.hosts.iter().map(|host| host.name.as_str()).collect(),
         };
         Ok(self.update_coverage(|coverage| {
-            coverage.update_hosts(&list, note_count);
+            coverage.update_hosts(&list, ledger_end);
             let entries = coverage.list_open_mailboxes().filter_map(|(name, _)| directory.find_host(name));
             entries.map(|host| hosts.open_session(&key, host.clone())).collect()
         }))
@@ -236,6 +237,10 @@ impl Network {
                 coverage.mailboxes.values_mut().for_each(|record| record.state = ReadState::Scanned);
             }
         });
+        if progress.pages.iter().any(|page| page.snapshot.is_some()) {
+            // A snapshot can name hosts that the directory has removed since, whose messages are lost.
+            let _ = self.open_sessions();
+        }
         if progress.restart_time_ms == self.get_restart_time_ms() {
             let mut records = self.lock_records();
             progress.public_notes_end.inspect(|end| records.set_value(Key::PublicNotes, end));

@@ -136,6 +136,7 @@ impl Network {
             snapshot_version,
             snapshot: coverage,
             has_loss,
+            has_overflow: inbox.has_overflow,
             has_more: mail.has_more,
             is_truncated: inbox.has_more && !mail.has_more,
             ledger_end: ledger_end.unwrap_or_default(),
