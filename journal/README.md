@@ -169,6 +169,7 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 |---|---|
 | [displayed-tables](displayed-tables.md) | Reading a table as a spreadsheet displays it. |
 | [ambiguous-input](ambiguous-input.md) | Why a person confirms a file that can be read in two ways. |
+| [list-versions](list-versions.md) | Why a signed batch names the version of the rules for its list. |
 
 ## Measurements
 
@@ -223,3 +224,5 @@ That wallet and its shop were deleted in 0.4.0, and new ledgers do not have its 
 | [statements-review](statements-review.md) | A review of the fixes in 0.5.0 to statements, balances and seizures. |
 | [delivery-review](delivery-review.md) | A review of the fixes in 0.5.0 to gaps, former hosts and restores. |
 | [rule-version-4-review](rule-version-4-review.md) | A review of account operations, the monthly keys and the AVX2 backend. |
+| [list-fixes-review](list-fixes-review.md) | A review of the fixes to lists, payrolls and searches. |
+| [wallet-privacy-review](wallet-privacy-review.md) | A review of the fixes to wallets' privacy. |

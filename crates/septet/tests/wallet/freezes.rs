@@ -1,14 +1,14 @@
 //! Payments that a freeze of their own account interrupts.
 
 use crate::common::commit_order;
-use crate::gateway::{Behavior, get_account_body};
+use crate::gateway::{Behavior, Exchange, get_account_body};
 use crate::network::Network;
 use crate::old_copies::deliver_payment;
 use crate::sessions::WITHDRAW;
 use crate::user::{User, get_text};
 use septet_console::model::OrderRequest;
 use septet_crypto::{Nullifier, OrderId};
-use septet_ledger::{AccountBody, AccountKind, OrderKind, ProvenOperation};
+use septet_ledger::{AccountBody, AccountKind, Operation, OrderKind, ProvenOperation};
 use serde_json::json;
 
 const ANCHOR_LIFETIME_MS: u64 = 10_000;
@@ -120,7 +120,10 @@ async fn reports_an_expiry_while_frozen_and_pays_without_the_exposed_nullifiers(
     lift_freeze(&network, order_id).await;
     let result = user.run_command(&["pay", &user.get_address().to_string(), "--amount", "1"]).await;
     let is_payment = |body: &AccountBody| json!(body.compute_hash()) == result["body_hash"];
-    let payment = user.gateways.take_bodies().into_iter().find(is_payment).unwrap();
+    // The frozen wallet has also submitted a sweep, which has consumed the exposed state.
+    let mut operations = Vec::from_iter(user.gateways.take_exchanges().iter().filter_map(Exchange::to_operation));
+    operations.retain(|operation| !matches!(operation.get_operation(), Operation::Sweep(_)));
+    let payment = operations.iter().map(get_account_body).find(is_payment).unwrap();
     assert!(!shares_nullifier(&payment, &attempt), "a nullifier is exposed");
     assert_eq!(user.sync_balance().await, "10.00");
 }
