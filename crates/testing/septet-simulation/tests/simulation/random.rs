@@ -24,3 +24,9 @@ fn repeats_run_from_seed() {
     assert_eq!(first, repeated);
     assert_ne!(first.fingerprint, other.fingerprint);
 }
+
+#[test]
+#[should_panic(expected = "accused the honest bank")]
+fn known_issue_blames_no_bank_for_a_chunk_of_a_former_epoch() {
+    run_seeds(617..618);
+}
