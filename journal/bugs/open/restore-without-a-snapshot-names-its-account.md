@@ -24,3 +24,7 @@ The cost is one more snapshot for each account, and up to 9 kB more for each cov
 - The ranges still depend on the history, and the lookups start at the half day of the registration. [To hide that](../../wallet-leaks.md#what-remains), banks would have to scan the whole ledger for each operation.
 
 In each case a payment remains one of at least 10,000.
+
+**Seen in the tests.** `restores_without_reading_the_opening_or_counting_the_operations` failed once in a full run, and 2 of 327 trials repeated that. In both, the first wallet's only sync had reached no host, so it
+had stored no snapshot. A relay is ready once five banks answer, which can precede its first copy of the hosts' keys. The tests' network now waits for those keys. The product is unchanged: a wallet whose
+hosts were unreachable stores its snapshot in a later sync.

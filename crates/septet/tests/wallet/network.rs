@@ -9,12 +9,30 @@ use septet_console::model::{DepositRequest, OfficerRole, OrderRequest, Registrat
 use septet_crypto::{AccountId, AccountKey, Amount, BankId, NoteCommitment, Nullifier};
 use septet_devnet::{Devnet, ServiceCluster, get_service_base_port};
 use septet_ledger::view::{GetStatus, LedgerStatus};
-use septet_ledger::{Checkpoint, GenesisContent, OrderKind, Role};
+use septet_ledger::{Checkpoint, GatewayId, GenesisContent, OrderKind, Role};
+use septet_oblivious::{DiscoveryDocument, resources::DISCOVERY_PATH};
 use septet_process::Cluster;
 use septet_store::BaseSource;
 use septet_validator::get_store_directory;
 
 pub const HOME_BANK: BankId = BankId::ALL[2];
+
+/// A relay is ready once five banks answer. Until it also has the hosts' keys, wallets work as if both hosts were down.
+async fn wait_for_host_keys(devnet: &Devnet) {
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
+    let (relays, hosts): (Vec<_>, Vec<_>) =
+        devnet.list_services().unwrap().into_iter().partition(|service| service.role == "relay");
+    for relay in relays {
+        retry_until_ok(async || {
+            let body = client.get(format!("http://{}{DISCOVERY_PATH}", relay.address)).send().await?.bytes().await?;
+            let document: DiscoveryDocument = septet_api::decode_response(200, &body)?;
+            let has_key = |name: &String| document.keys.iter().any(|(id, _)| *id == GatewayId::Host(name.clone()));
+            anyhow::ensure!(hosts.iter().all(|host| has_key(&host.name)), "{} lacks a host's key", relay.name);
+            Ok(())
+        })
+        .await;
+    }
+}
 
 /// A base state with only notes.
 struct BaseNotes(u64);
@@ -136,6 +154,7 @@ impl Network {
         let mut services =
             ServiceCluster::start(&devnet.list_services().unwrap(), common::EXECUTABLE.as_ref()).unwrap();
         services.wait_until_ready(common::TIMEOUT).await.unwrap();
+        wait_for_host_keys(&devnet).await;
         let network = Self { cluster, services, devnet, clients, _resources: Some(resources) };
         wait_until("the escrow key exists", async || network.get_status().await.parameters.escrow_key.is_some()).await;
         network.wait_for_all_banks().await;
