@@ -79,3 +79,8 @@ sequenced by the first block that is at least 3 s after the last invalidation.
 
 `releases.rs` in septet-ledger has the directed cases, the activation with both queues in use, and a seeded model. That compares the ledger with executing each order at its arrival, and checks the order of every
 pair. Three of its tests failed without the rules. `keeps_an_unfreeze_behind_a_routine_hold_through_a_power_loss_and_a_lost_disk` runs the queue in the simulation, whose random seeds queue no routine hold.
+
+**The last rule,** that a seizure waits for a queued hold of better priority, was read by a third model. It applies only from version 5, uses ordered collections alone, and refuses no seizure of equal priority, whose hold ranks first.
+
+**Seeds.** On that code, 1,999 of the seeds 0 to 1,999 passed. Seeds 77 and 85 first failed because the machine could start no more threads, and passed when repeated. Seed 617 shows [a false blame](bugs/open/former-epoch-chunk-is-blamed.md)
+in the validator's state transfer, which this version does not change.
